@@ -21,7 +21,7 @@ const (
 	// A large write that was undone is a debt, which its database pays off at debtRate bytes a second
 	// before it may write again. That bounds the CPU that retries waste.
 	debtRate = 4 << 20
-	// A node rations writes by their number. While bulk work makes over bulkRatio times the bytes of all
+	// A node throttles writes by their number. While bulk work makes over bulkRatio times the bytes of all
 	// other writes, refusing those would gain nothing.
 	bulkRatio = 8
 )
@@ -75,14 +75,14 @@ func (b *bulkAccount) mayGetStuck(x *executor, j *job) bool {
 		(j.ReadOnly || !x.seemsToWrite())
 }
 
-// ration says whether it is the turn of a call that seems to write.
-func (b *bulkAccount) ration(j *job) error {
+// throttle says whether it is the turn of a call that seems to write.
+func (b *bulkAccount) throttle(j *job) error {
 	if b.debtUntil > j.arrived && b.debtUntil > b.t.m.now() {
 		return multiraft.ErrOverloaded
 	}
-	err, w := b.t.leadership.Ration(), &b.t.m.written
+	err, w := b.t.leadership.Throttle(), &b.t.m.written
 	if err == nil {
-		j.rationed = true
+		j.passedThrottle = true
 	} else if w.bulk.Load() > bulkRatio*w.small.Load() {
 		return nil
 	}
@@ -95,8 +95,8 @@ func (b *bulkAccount) charge(j *job, changed int) error {
 		return err
 	}
 	var err error
-	if !j.rationed && b.t.txn == nil {
-		err = b.t.leadership.Ration()
+	if !j.passedThrottle && b.t.txn == nil {
+		err = b.t.leadership.Throttle()
 	}
 	if err == nil {
 		err = b.t.leadership.Charge(changed)

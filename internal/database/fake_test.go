@@ -239,7 +239,7 @@ func (h *fakeHost) depose(err error, apply bool) {
 	}
 }
 
-func (t *fakeLeadership) Ration() error    { return nil }
+func (t *fakeLeadership) Throttle() error  { return nil }
 func (t *fakeLeadership) Charge(int) error { return nil }
 
 func (h *fakeHost) PinAt(group uint64, at multiraft.Commit, done func(*pages.Snapshot, error)) {

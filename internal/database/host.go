@@ -29,7 +29,7 @@ type leadership interface {
 	AdmitInPlace() error
 	AdmitSize(bytes int) error
 	AdmitStaged(bytes int) error
-	Ration() error
+	Throttle() error
 	Charge(bytes int) error
 	Commit(delta []byte, done func(error))
 	Confirm(done func(error))

@@ -14,15 +14,15 @@ type job struct {
 	arrived time.Duration
 	bill    Bill
 
-	admitted    bool              // by a leader that a majority has confirmed since it arrived
-	rationed    bool              // the node's ration has let it through; any other call must ask if it proves large
-	needsWriter bool              // it writes, or leaves a transaction open that may
-	staysInLine bool              // it cannot overtake, or has run and cannot do so again
-	unrecorded  []byte            // the result from a reader, which only the writer can record under its key
-	ended       ending            // of its baton's transaction, if that was looked up
-	cutoff      int64             // from before its token was checked, since the floor can rise while it runs
-	termsOf     leadership        // under which the group's terms were last recorded for it
-	position    receipts.Position // for its reply
+	admitted       bool              // by a leader that a majority has confirmed since it arrived
+	passedThrottle bool              // the node's throttle has let it through; any other call must ask if it proves large
+	needsWriter    bool              // it writes, or leaves a transaction open that may
+	staysInLine    bool              // it cannot overtake, or has run and cannot do so again
+	unrecorded     []byte            // the result from a reader, which only the writer can record under its key
+	ended          ending            // of its baton's transaction, if that was looked up
+	cutoff         int64             // from before its token was checked, since the floor can rise while it runs
+	termsOf        leadership        // under which the group's terms were last recorded for it
+	position       receipts.Position // for its reply
 
 	held     bool // for dispatchSafely
 	answered atomic.Bool

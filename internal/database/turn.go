@@ -144,7 +144,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		if t.bulk.yield(j) {
 			return
 		}
-		writeRefusal = t.bulk.ration(j)
+		writeRefusal = t.bulk.throttle(j)
 	}
 	if writeRefusal != nil {
 		if err := t.leadership.Admit(false); err != nil {

@@ -100,7 +100,7 @@ func (t *Proposer) logsFull() bool {
 	if t.system {
 		return t.group.n.systemShut.Load()
 	}
-	return t.group.n.ration.None() || t.noLogRoom.Load()
+	return t.group.n.throttle.None() || t.noLogRoom.Load()
 }
 
 // AdmitInPlace is Admit for a write that will be undone if it makes the file any larger. A full disk
@@ -125,10 +125,10 @@ func (t *Proposer) AdmitSize(bytes int) error {
 	return nil
 }
 
-// Ration says whether it is the turn of a transaction that is about to begin, should it write. While
+// Throttle says whether it is the turn of a transaction that is about to begin, should it write. While
 // the disk is behind, only some are.
-func (t *Proposer) Ration() error {
-	if !t.system && !t.group.n.ration.Admit(&t.share) {
+func (t *Proposer) Throttle() error {
+	if !t.system && !t.group.n.throttle.Admit(&t.share) {
 		return ErrOverloaded
 	}
 	return nil
@@ -136,7 +136,7 @@ func (t *Proposer) Ration() error {
 
 // Charge says whether a call that has turned out to change much may be kept, or must be undone.
 func (t *Proposer) Charge(bytes int) error {
-	if !t.system && !t.group.n.ration.Charge(bytes) {
+	if !t.system && !t.group.n.throttle.Charge(bytes) {
 		return ErrOverloaded
 	}
 	return nil

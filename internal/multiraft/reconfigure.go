@@ -210,7 +210,7 @@ func (g *group) applyConfig(entry *pb.Entry) {
 	if g.lead == nil {
 		return
 	}
-	g.lead.prodded = true
+	g.lead.probing = true
 	if g.lead.checks.pending() {
 		// Raft would go on waiting for the answer of a voter that has been removed.
 		g.lead.checks.ask(g.raft, g.now())

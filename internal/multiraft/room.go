@@ -222,5 +222,5 @@ func (g *group) exhaustsLog(m *pb.Message) bool {
 
 // hasLogRoom reports whether a replica's log takes entries, or will once its checkpoints are done.
 func hasLogRoom(m *member) bool {
-	return m.peer == nil || !m.peer.Says(wire.FlagScarce) || m.peer.Says(wire.FlagJammed|wire.FlagFull)
+	return m.peer == nil || !m.peer.Says(wire.FlagLogLow) || m.peer.Says(wire.FlagLogFull|wire.FlagFull)
 }

@@ -81,7 +81,7 @@ type schedule struct {
 func (s *schedule) touch() {
 	if s.g.state == running {
 		s.g.n.queue.touched.Add(s.g)
-		s.g.n.tally.stir(s.g)
+		s.g.n.tally.markActive(s.g)
 	}
 }
 
@@ -90,7 +90,7 @@ func (s *schedule) wake() {
 	if s.g.state == running {
 		s.nap = nap{}
 		s.g.n.queue.awake.Add(s.g)
-		s.g.n.tally.stir(s.g)
+		s.g.n.tally.markActive(s.g)
 	}
 }
 

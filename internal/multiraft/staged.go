@@ -6,7 +6,7 @@ func (t *Proposer) AdmitStaged(bytes int) error {
 	if err := t.Admit(true); err != nil {
 		return err
 	}
-	if tap := t.group.n.tap.Load(); tap != nil && tap.HalfFull() || t.AdmitSize(bytes) != nil || t.Ration() != nil {
+	if tap := t.group.n.tap.Load(); tap != nil && tap.HalfFull() || t.AdmitSize(bytes) != nil || t.Throttle() != nil {
 		return ErrOverloaded
 	}
 	return t.Charge(bytes)

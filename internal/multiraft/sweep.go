@@ -68,7 +68,7 @@ func (s *sweep) tell(g *group, news ...peerNews) {
 	for _, piece := range news {
 		g.peerChanged(piece)
 	}
-	g.n.tally.stir(g)
+	g.n.tally.markActive(g)
 	g.n.tally.count(g)
 }
 

@@ -16,9 +16,9 @@ type tally struct {
 	// loaded includes the leaders whose load is not yet negligible.
 	loaded []*leader
 
-	// stirred lists the groups that have had anything happen to them in this period. If nobody takes the
+	// active lists the groups that have had anything happen to them in this period. If nobody takes the
 	// list, it is given up once it is far longer than that of all groups, and complete is unset.
-	stirred  []uint64
+	active   []uint64
 	period   uint32
 	complete bool
 }
@@ -27,8 +27,8 @@ type tally struct {
 type tallied struct {
 	counted   [traits]bool
 	uncounted bool
-	// stirredUntil is the first period whose list does not have the group.
-	stirredUntil uint32
+	// listedUntil is the first period whose list does not have the group.
+	listedUntil uint32
 }
 
 // The traits by which [Stats] counts groups.
@@ -44,23 +44,23 @@ const (
 // negligibleLoad is the calls a second below which a group counts as having none.
 const negligibleLoad = 0.001
 
-// stir notes that a group's status may have changed.
-func (t *tally) stir(g *group) { t.list(g.n, g.id, &g.tallied) }
+// markActive notes that a group's status may have changed.
+func (t *tally) markActive(g *group) { t.list(g.n, g.id, &g.tallied) }
 
-// list is stir for a replica that need not be loaded.
+// list is markActive for a replica that need not be loaded.
 func (t *tally) list(n *node, group uint64, part *tallied) {
-	if part.stirredUntil == t.period+1 {
+	if part.listedUntil == t.period+1 {
 		return
 	}
-	if len(t.stirred) > 2*(n.all.Len()+n.dormancy.all.Len())+1024 {
-		t.stirred, t.complete = t.stirred[:0], false
+	if len(t.active) > 2*(n.all.Len()+n.dormancy.all.Len())+1024 {
+		t.active, t.complete = t.active[:0], false
 	}
-	part.stirredUntil, t.stirred = t.period+1, append(t.stirred, group)
+	part.listedUntil, t.active = t.period+1, append(t.active, group)
 }
 
 // changed notes that its traits may have too.
 func (t *tally) changed(g *group) {
-	if t.stir(g); !g.tallied.uncounted {
+	if t.markActive(g); !g.tallied.uncounted {
 		g.tallied.uncounted, t.uncounted = true, append(t.uncounted, g)
 	}
 }
@@ -114,7 +114,7 @@ func (t *tally) load() (sum float64) {
 		if l.g.lead != l {
 			return true
 		}
-		if l.proposer != nil && l.g.n.ration.Lately() {
+		if l.proposer != nil && l.g.n.throttle.Lately() {
 			l.countCalls(l.proposer.calls.Swap(0)) // no commit may come to carry the refused ones
 		}
 		load := l.load.Value(l.g.now())
@@ -145,7 +145,7 @@ func (e *Engine) GroupIDs() iter.Seq[uint64] {
 // or gone. If complete is false, any other may have too. There can be only one caller.
 func (e *Engine) TakeChanged() (groups []uint64, complete bool) {
 	t := &e.tally
-	groups, complete = t.stirred, t.complete
-	t.stirred, t.period, t.complete = nil, t.period+1, true
+	groups, complete = t.active, t.complete
+	t.active, t.period, t.complete = nil, t.period+1, true
 	return groups, complete
 }

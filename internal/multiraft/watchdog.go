@@ -26,7 +26,7 @@ func (w *diskWatchdog) probe() {
 	}
 	before := w.probeSyncs
 	w.probeAt, w.probeSyncs = w.n.loop.Now()+every, w.n.wal.Totals().Syncs
-	if w.probeSyncs != before || !w.n.wal.Idle() || !w.n.serving() || w.n.wal.Scarce() {
+	if w.probeSyncs != before || !w.n.wal.Idle() || !w.n.serving() || w.n.wal.LogLow() {
 		return
 	}
 	w.n.eachDirty(func(g *group) {

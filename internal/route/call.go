@@ -176,7 +176,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 			if r.forward(c, p, now) {
 				return
 			}
-		case hailed:
+		case probing:
 			r.pause(c, now, maxPause) // cut short by its answer
 			return
 		case far:
@@ -203,7 +203,7 @@ func (r *Router) sendAround(c *call, p *contact, now time.Duration) bool {
 	case near:
 		c.relay = via.name
 		return r.forward(c, via, now)
-	case hailed:
+	case probing:
 		r.pause(c, now, minPause)
 		return true
 	}

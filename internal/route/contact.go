@@ -18,10 +18,10 @@ const (
 	freshFor     = time.Second            // an answer vouches for its node this long
 	suspectAfter = 100 * time.Millisecond // unless it then leaves every call unanswered this long
 	inquireAfter = 250 * time.Millisecond // without an answer
-	hailFor      = 100 * time.Millisecond // calls wait this long for a first answer
+	probeWait    = 100 * time.Millisecond // calls wait this long for a first answer
 	// Calls to the directory wait longer outside the cell, where links must first be dialled both
 	// ways. Otherwise a slow network would have every node dial every replica of every shard.
-	hailAfarFor = 750 * time.Millisecond
+	remoteProbeWait = 750 * time.Millisecond
 
 	// How long after an unanswered inquiry the calls at that node are given up: soon if they can
 	// be tried elsewhere, later if giving up only makes their outcome unknown.
@@ -74,8 +74,8 @@ func (r *Router) anyContact(is func(*contact) bool) bool {
 type distance int
 
 const (
-	near   distance = iota // it answers
-	hailed                 // it has just been asked whether it does
+	near    distance = iota // it answers
+	probing                 // it has just been asked whether it does
 	far
 )
 
@@ -92,16 +92,16 @@ func (r *Router) reach(c *call, p *contact, now time.Duration) distance {
 	if now-p.answered < freshFor && now-cmp.Or(p.unheard, now) < suspectAfter {
 		return near
 	}
-	wait := hailFor
+	wait := probeWait
 	if c.System && r.host.Peer(p.name) == multiraft.PeerUnknown {
-		wait = hailAfarFor
+		wait = remoteProbeWait
 	}
 	// A failed inquiry is repeated sooner than usual, so that a restarted node is soon in use.
 	if p.silent == 0 || now-p.inquired >= wait {
 		r.inquire(p, now)
 	}
 	if now-p.silent < wait && now-p.lost >= freshFor {
-		return hailed
+		return probing
 	}
 	return far
 }

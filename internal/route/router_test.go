@@ -416,7 +416,7 @@ func TestDirectoryCallWaitsForASlowLinkRatherThanDialEveryReplica(t *testing.T) 
 		w.link("x", "a", swallowing)
 		o, done := w.outcome()
 		x.SubmitTo(w.routes["db"], database.Call{System: true, Body: write.Body}, done)
-		time.Sleep(hailAfarFor - latency)
+		time.Sleep(remoteProbeWait - latency)
 		x.mu.Lock()
 		if len(x.contacts) != 1 {
 			t.Errorf("it has turned to %d nodes", len(x.contacts))

@@ -33,7 +33,7 @@ func (r *Router) visit(c *call, now time.Duration) bool {
 			if r.forward(c, p, now) {
 				return true
 			}
-		case hailed:
+		case probing:
 			r.pause(c, now, maxPause) // cut short by its answer
 			return true
 		}

@@ -157,7 +157,7 @@ func TestANodeRemembersForAWhileThatItsDiskWasBehind(t *testing.T) {
 		}
 		s.d.slow = false
 		s.run(15 * time.Second)
-		s.check(!s.d.stats().Rationing && s.d.stats().Lagged, "a lull passes for the end of it")
+		s.check(!s.d.stats().Throttling && s.d.stats().Lagged, "a lull passes for the end of it")
 		s.run(3 * time.Minute)
 		s.check(!s.d.stats().Lagged, "it is never forgotten")
 	})

@@ -14,6 +14,7 @@ and at most a pointer back to its owner. Speed was not measured. `test/layout` a
 | `files.File` | 94 | 77 | `Reservation`; others went to `assembly`, `tap` and `folder` |
 | `multiraft.Engine` | 87 | 77 | `start`, `stop`, `diskWatchdog` |
 | `multiraft.group` | 81 | 74 | `schedule` |
+| `database.tenant` | 96 | 78 | `large`, `bulkAccount` |
 | `identity.Self` | 95 | 77 | `keepers`, `marks` |
 | `migrate.Migrator` | 93 | 76 | `catalogStore` |
 | `client.Client` | 81 | 74 | `transport` |
@@ -31,6 +32,9 @@ event queue, the network, the faults and the final checks.
 |---|---|
 | strain, strained | saturation, saturated (a node's report still sends `Strained`) |
 | laboured, labours | high latency |
+| ration | throttle (a node's report still sends `Rationing`) |
+| jammed, scarce, shaky | log full, log low, unstable |
+| stir, hail, crew | mark active, probe, worker pool |
 | swamped | overloaded |
 | cramped | out of space (a file), low on space (a node) |
 | overspilled | at the spill limit |

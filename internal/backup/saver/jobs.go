@@ -14,15 +14,15 @@ import (
 // A job works on one database, given a copy of it as the job began. No other runs on it meanwhile.
 type job func(s *Saver, ctx context.Context, d *database, was database) error
 
-// A crew is the goroutines that do the same kinds of job.
-type crew struct {
+// A workerPool is the goroutines that do the same kinds of job.
+type workerPool struct {
 	next func(d *database, now time.Time) job
 	// idleAt is Saver.changes as one of them last found no job, so that the others need not look.
 	idleAt uint64
 }
 
-// work does a crew's jobs, first for the database that has been unsaved the longest.
-func (s *Saver) work(ctx context.Context, c *crew) {
+// work does a workerPool's jobs, first for the database that has been unsaved the longest.
+func (s *Saver) work(ctx context.Context, c *workerPool) {
 	for {
 		var do job
 		var d *database
@@ -49,7 +49,7 @@ func (s *Saver) work(ctx context.Context, c *crew) {
 	}
 }
 
-func (s *Saver) pick(c *crew) (best *database, do job) {
+func (s *Saver) pick(c *workerPool) (best *database, do job) {
 	if !s.mayWrite() || c.idleAt == s.changes {
 		return nil, nil
 	}

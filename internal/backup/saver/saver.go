@@ -194,7 +194,7 @@ func (s *Saver) Run(ctx context.Context) {
 	go s.markEnds(ctx)
 	go s.sweepRest(ctx)
 	go s.releaseFollowers(ctx)
-	light, bases := &crew{next: (*database).nextLightJob}, &crew{next: (*database).nextBaseJob}
+	light, bases := &workerPool{next: (*database).nextLightJob}, &workerPool{next: (*database).nextBaseJob}
 	for range planners {
 		go s.work(ctx, light)
 	}

@@ -44,7 +44,7 @@ func (r *Report) Deaf(all map[string]*Report) []string {
 }
 
 // overloaded reports whether the node's disk is too slow for its load.
-func (r *Report) overloaded() bool { return r.Stats.DiskSlow || r.Stats.Rationing }
+func (r *Report) overloaded() bool { return r.Stats.DiskSlow || r.Stats.Throttling }
 
 // noBetterOff reports whether the node's disk is overloaded, or has nothing to spare for a mate's that is
 // or has lately been. Overload has lulls, in which moving leaders would bring it back all the worse.

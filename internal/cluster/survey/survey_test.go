@@ -40,21 +40,21 @@ func TestANodeThatRefusesCallsIsGivenNoLeaders(t *testing.T) {
 func TestASaturatedNodeIsGivenNoLeadersWhileAMateIsOverloaded(t *testing.T) {
 	type stats = multiraft.Stats
 	sound, saturated, lagged := stats{}, stats{Saturated: true}, stats{Lagged: true}
-	rationing, slow := stats{Saturated: true, Rationing: true}, stats{DiskSlow: true}
+	throttling, slow := stats{Saturated: true, Throttling: true}, stats{DiskSlow: true}
 	for name, c := range map[string]struct {
 		disks [3]stats
 		moves bool
 	}{
-		"from one that rations to a sound one":      {[3]stats{rationing, sound, sound}, true},
-		"from one that rations to a saturated one":  {[3]stats{rationing, saturated, sound}, false},
-		"from a slow one to a saturated one":        {[3]stats{slow, saturated, sound}, false},
-		"to a saturated one while a third rations":  {[3]stats{saturated, saturated, rationing}, false},
-		"to one that has just caught up":            {[3]stats{rationing, lagged, sound}, false},
-		"in a lull":                                 {[3]stats{lagged, saturated, lagged}, false},
-		"to one that has caught up with sound ones": {[3]stats{sound, lagged, sound}, true},
-		"to one that rations":                       {[3]stats{sound, rationing, sound}, false},
-		"to a slow one":                             {[3]stats{sound, slow, sound}, false},
-		"among disks that are always slow":          {[3]stats{saturated, saturated, saturated}, true},
+		"from one that throttles to a sound one":     {[3]stats{throttling, sound, sound}, true},
+		"from one that throttles to a saturated one": {[3]stats{throttling, saturated, sound}, false},
+		"from a slow one to a saturated one":         {[3]stats{slow, saturated, sound}, false},
+		"to a saturated one while a third throttles": {[3]stats{saturated, saturated, throttling}, false},
+		"to one that has just caught up":             {[3]stats{throttling, lagged, sound}, false},
+		"in a lull":                                  {[3]stats{lagged, saturated, lagged}, false},
+		"to one that has caught up with sound ones":  {[3]stats{sound, lagged, sound}, true},
+		"to one that throttles":                      {[3]stats{sound, throttling, sound}, false},
+		"to a slow one":                              {[3]stats{sound, slow, sound}, false},
+		"among disks that are always slow":           {[3]stats{saturated, saturated, saturated}, true},
 	} {
 		if moves := sheds(c.disks); moves != c.moves {
 			t.Errorf("%s: a leader moves: %v", name, moves)

@@ -1,17 +1,17 @@
 // Package health owns a node's verdicts on its own disk, which it draws from the log's syncs.
 //
-// From mild to grave a disk is shaky, slow, failing or stalled. One hiccup never outlasts its sync
-// as more than shaky. The package has no clock: now is the engine's time, and wait is how long the
+// From mild to grave a disk is unstable, slow, failing or stalled. One hiccup never outlasts its sync
+// as more than unstable. The package has no clock: now is the engine's time, and wait is how long the
 // sync under way has taken so far.
 package health
 
 import "time"
 
 const (
-	// A disk is shaky during a sync that takes ShakySync, or after two slow ones in a row, and for
-	// shakyFor after that.
-	ShakySync = 250 * time.Millisecond
-	shakyFor  = time.Second
+	// A disk is unstable during a sync that takes UnstableSync, or after two slow ones in a row, and for
+	// unstableFor after that.
+	UnstableSync = 250 * time.Millisecond
+	unstableFor  = time.Second
 
 	// It is failing during a sync that takes HungSync, or after slowRun in a row that each took
 	// slowSync. One that is merely busy has quick syncs in between. Its busy groups are then handed
@@ -32,17 +32,17 @@ const (
 	// It is stalled once a sync has taken stalledAfter. Followers then elect other leaders.
 	stalledAfter = time.Second
 
-	// jammedFor is how long a log that has dropped entries is left alone to make room. One that
+	// logFullFor is how long a log that has dropped entries is left alone to make room. One that
 	// stays full for fullTooLong is failing too.
-	jammedFor   = time.Second
+	logFullFor  = time.Second
 	fullTooLong = 2 * time.Second
 )
 
 // Disk is the record of one disk. The zero value is a sound one.
 type Disk struct {
 	// slowSyncs counts the latest syncs in a row that were slow, and highLatencySyncs likewise.
-	slowSyncs, highLatencySyncs        int
-	shakyUntil, slowUntil, jammedUntil time.Duration
+	slowSyncs, highLatencySyncs            int
+	unstableUntil, slowUntil, logFullUntil time.Duration
 	// stalledUntil bridges the moment between two writes that hang.
 	stalledUntil  time.Duration
 	relapsedUntil time.Duration
@@ -58,8 +58,8 @@ func (d *Disk) NoteSync(now, took time.Duration) {
 	if d.highLatencySyncs++; took < highLatencySync {
 		d.highLatencySyncs = 0
 	}
-	if d.slowSyncs > 1 || took > ShakySync {
-		d.shakyUntil = now + shakyFor
+	if d.slowSyncs > 1 || took > UnstableSync {
+		d.unstableUntil = now + unstableFor
 	}
 	if d.slowSyncs >= slowRun || d.slowSyncs > 1 && took > HungSync {
 		if d.slowUntil != 0 && now >= d.slowUntil && now < d.slowUntil+relapseWithin {
@@ -76,16 +76,18 @@ func (d *Disk) NoteSync(now, took time.Duration) {
 func (d *Disk) NoteRoom(now time.Duration) { d.roomAt = now }
 
 // Jam asks for the log to be left alone for a while.
-func (d *Disk) Jam(now time.Duration) { d.jammedUntil = now + jammedFor }
+func (d *Disk) Jam(now time.Duration) { d.logFullUntil = now + logFullFor }
 
 // Unjam takes that back.
-func (d *Disk) Unjam() { d.jammedUntil = 0 }
+func (d *Disk) Unjam() { d.logFullUntil = 0 }
 
-// Jammed reports whether the node should be sent no entries.
-func (d *Disk) Jammed(now time.Duration) bool { return now < d.jammedUntil }
+// LogFull reports whether the node should be sent no entries.
+func (d *Disk) LogFull(now time.Duration) bool { return now < d.logFullUntil }
 
-// Shaky reports whether it is in no position to judge the disks of others.
-func (d *Disk) Shaky(now, wait time.Duration) bool { return wait > ShakySync || now < d.shakyUntil }
+// Unstable reports whether it is in no position to judge the disks of others.
+func (d *Disk) Unstable(now, wait time.Duration) bool {
+	return wait > UnstableSync || now < d.unstableUntil
+}
 
 // Slow reports whether it should be given no leaderships.
 func (d *Disk) Slow(now, wait time.Duration) bool { return wait > HungSync || now < d.slowUntil }

@@ -10,7 +10,7 @@ import (
 func verdicts(d *Disk, now, wait time.Duration) string {
 	var all []string
 	for name, holds := range map[string]bool{
-		"shaky": d.Shaky(now, wait), "slow": d.Slow(now, wait),
+		"unstable": d.Unstable(now, wait), "slow": d.Slow(now, wait),
 		"failing": d.Failing(now, wait, false), "stalled": d.Stalled(now, wait),
 	} {
 		if holds {
@@ -32,11 +32,11 @@ func TestVerdicts(t *testing.T) {
 	}{
 		"sound":           {syncs{quick, quick}, quick, ""},
 		"busy":            {slices.Repeat(syncs{slowSync, quick}, 2*slowRun), 0, ""},
-		"one hiccup":      {syncs{quick, hung}, 0, "shaky"},
-		"slow throughout": {run, 0, "failing shaky slow"},
-		"recovering":      {append(run, quick), 0, "shaky slow"},
-		"hanging":         {nil, hung, "failing shaky slow stalled"},
-		"between hangs":   {syncs{hung, hung}, 0, "failing shaky slow stalled"},
+		"one hiccup":      {syncs{quick, hung}, 0, "unstable"},
+		"slow throughout": {run, 0, "failing unstable slow"},
+		"recovering":      {append(run, quick), 0, "unstable slow"},
+		"hanging":         {nil, hung, "failing unstable slow stalled"},
+		"between hangs":   {syncs{hung, hung}, 0, "failing unstable slow stalled"},
 	} {
 		var d Disk
 		var now time.Duration
@@ -60,11 +60,11 @@ func TestFullLog(t *testing.T) {
 	if d.Failing(now+fullTooLong, 0, true) || !d.Failing(now+fullTooLong+1, 0, true) {
 		t.Error("a log fails by staying full, not by filling")
 	}
-	if d.Jam(now); !d.Jammed(now) || d.Jammed(now+jammedFor) {
-		t.Error("a jam lasts for jammedFor")
+	if d.Jam(now); !d.LogFull(now) || d.LogFull(now+logFullFor) {
+		t.Error("a full log lasts for logFullFor")
 	}
-	if d.Unjam(); d.Jammed(now) {
-		t.Error("still jammed")
+	if d.Unjam(); d.LogFull(now) {
+		t.Error("the log is still full")
 	}
 }
 

@@ -87,8 +87,8 @@ type Self struct {
 	// refused says that a disk has been disowned since the position last moved.
 	refused  bool
 	refusals []refusalWait
-	// scarce says that the log has no room for each step of the peers' standings.
-	scarce bool
+	// logLow says that the log has no room for each step of the peers' standings.
+	logLow bool
 }
 
 // New returns a Self that has no identity until [Self.Boot]. It calls retire once it is known that the
@@ -197,11 +197,11 @@ func (s *Self) Witnessed() []byte {
 	return all.Encode()
 }
 
-// SetScarce says whether the log is too short of room to be written just for what the node has
+// SetLogLow says whether the log is too short of room to be written just for what the node has
 // witnessed, unless that is a new boot or a peer waits for it.
-func (s *Self) SetScarce(scarce bool) {
-	s.unsaved = s.unsaved || s.scarce && !scarce
-	s.scarce = scarce
+func (s *Self) SetLogLow(logLow bool) {
+	s.unsaved = s.unsaved || s.logLow && !logLow
+	s.logLow = logLow
 }
 
 // Busy reports whether something waits for the next tick.
@@ -236,7 +236,7 @@ func (s *Self) BeforeSeal(aboutGroups bool) {
 		case !p.unsaved:
 		case aboutGroups || p.waits || !sameBoot:
 			p.save(s.store)
-		case s.scarce:
+		case s.logLow:
 		case s.loop.Since(p.unsavedAt) < loop.Tick:
 			s.unsaved = true // the node's next write may take it along
 		default:

@@ -194,9 +194,9 @@ func (ks *keepers) awaits(p *Peer) bool {
 		return false
 	}
 	fewHaveRoom := func(l list) bool {
-		return l.count(func(k keeper) bool { return ks.serves(l, k) && k.Presence != Scarce }) < ks.need(l)
+		return l.count(func(k keeper) bool { return ks.serves(l, k) && k.Presence != LogLow }) < ks.need(l)
 	}
-	return p.Presence != Scarce || fewHaveRoom(ks.list) || fewHaveRoom(ks.before)
+	return p.Presence != LogLow || fewHaveRoom(ks.list) || fewHaveRoom(ks.before)
 }
 
 // AskEcho asks the keepers to show that they still listen to this node, and returns the value that

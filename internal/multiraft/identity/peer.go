@@ -24,8 +24,8 @@ const (
 	Away Presence = iota
 	// Starting keeps what it is sent, but may be about to retire.
 	Starting
-	// Scarce has so little room that it is asked only if the others are too few.
-	Scarce
+	// LogLow has so little room that it is asked only if the others are too few.
+	LogLow
 	Present
 )
 

@@ -50,16 +50,16 @@ type node struct {
 	disk  store
 	other *Peer
 
-	flags         wire.Flags
-	usage         wire.Usage
-	activity      Activity
-	shaky, paused bool
-	outgoing      []frame
-	received      []wire.Item
+	flags            wire.Flags
+	usage            wire.Usage
+	activity         Activity
+	unstable, paused bool
+	outgoing         []frame
+	received         []wire.Item
 }
 
 func (n *node) Activity() Activity        { return n.activity }
-func (n *node) DiskShaky() bool           { return n.shaky }
+func (n *node) DiskUnstable() bool        { return n.unstable }
 func (n *node) PeerSlowed()               {}
 func (n *node) ViewChanged(*Peer, View)   {}
 func (n *node) StateChanged(string, bool) {}
@@ -280,7 +280,7 @@ func TestStalledDiskIsJudgedOnlyFromASoundOne(t *testing.T) {
 	if !p.a.other.View().Reachable || !p.a.AnyAway() {
 		t.Error("a stalled peer is away, but is still sent messages")
 	}
-	p.a.shaky = true
+	p.a.unstable = true
 	p.run(loop.Tick)
 	p.wantB(Up, "both in trouble")
 }
@@ -289,14 +289,14 @@ func TestAFailedDiskSetsNobodysShareOfWrites(t *testing.T) {
 	p := newPair(t)
 	p.b.usage = wire.Usage{Calls: 100, Excess: 700}
 	for _, c := range []struct {
-		flags wire.Flags
-		shaky bool
-		want  uint64
+		flags    wire.Flags
+		unstable bool
+		want     uint64
 	}{
 		{0, false, 700}, {wire.FlagSlow, false, 0}, {wire.FlagSlow, true, 700},
-		{wire.FlagJammed, true, 0}, {wire.FlagFull, false, 0}, {wire.FlagStalled, false, 0},
+		{wire.FlagLogFull, true, 0}, {wire.FlagFull, false, 0}, {wire.FlagStalled, false, 0},
 	} {
-		p.b.flags, p.a.shaky = c.flags, c.shaky
+		p.b.flags, p.a.unstable = c.flags, c.unstable
 		if p.run(2 * pingEvery); p.a.Excess(100) != c.want {
 			t.Errorf("%+v: the excess is %d", c, p.a.Excess(100))
 		}

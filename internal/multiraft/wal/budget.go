@@ -50,9 +50,9 @@ const (
 
 	// From tightAt on, the oldest files are checkpointed before those that hold most memory.
 	tightAt = 11.0 / 16
-	// From rationAt on, the node refuses a growing share of its writes, unless they are few. A disk that
+	// From throttleAt on, the node refuses a growing share of its writes, unless they are few. A disk that
 	// is too slow for its load has begun long before: see files/forecast.go.
-	rationAt = 13.0 / 16
+	throttleAt = 13.0 / 16
 	// shortAt: the node refuses writes, and pulls little for recoveries. The rest is for what its
 	// leaders send, since dropping that would only add recoveries to the disks' work.
 	shortAt = 15.0 / 16
@@ -212,11 +212,11 @@ func (w *Writer) cannotGrow() bool { return w.log.Starved() || w.space.Free() < 
 // keptForStarts is more if the files are tiny: a start and an election take about a dozen blocks.
 func (w *Writer) keptForStarts() int64 { return max(2*w.log.SegmentSize(), 16*disk.Alignment) }
 
-// Scarce reports whether the log is down to those two.
-func (w *Writer) Scarce() bool { return w.cannotGrow() && w.log.Left() < w.keptForStarts() }
+// LogLow reports whether the log is down to those two.
+func (w *Writer) LogLow() bool { return w.cannotGrow() && w.log.Left() < w.keptForStarts() }
 
 // OutOfRoom reports whether it is that, or full. It should then take no record that another node can.
-func (w *Writer) OutOfRoom() bool { return w.Scarce() || w.log.Full(0) }
+func (w *Writer) OutOfRoom() bool { return w.LogLow() || w.log.Full(0) }
 
 // Exhausts reports whether some entries would take more than a quarter of them. They get that much,
 // since their database cannot be read until they commit.
@@ -232,20 +232,20 @@ func (w *Writer) RoomForSystem() bool {
 		(!w.cannotGrow() || w.log.Left() > w.keptForStarts()/4)
 }
 
-// RoomForBulk returns how far the log may grow before writes are rationed.
-func (w *Writer) RoomForBulk() int64 { return w.budget.share(rationAt) - w.budget.owed }
+// RoomForBulk returns how far the log may grow before writes are throttled.
+func (w *Writer) RoomForBulk() int64 { return w.budget.share(throttleAt) - w.budget.owed }
 
 func (w *Writer) short() bool { return w.log.Full(0) || w.owedShare() > shortAt }
 
 // Overloaded reports whether a leader must refuse new writes.
 func (w *Writer) Overloaded() bool { return w.log.Buffered() > maxUnsynced || w.short() }
 
-// Tight reports whether writes will soon be rationed if they go on as they are.
+// Tight reports whether writes will soon be throttled if they go on as they are.
 func (w *Writer) Tight() bool { return w.owedShare() > tightAt }
 
 // Admits returns the share of writes that a leader may take otherwise, so that checkpoints keep up.
 func (w *Writer) Admits() float64 {
-	return min(max((shortAt-w.owedShare())/(shortAt-rationAt), 0), 1)
+	return min(max((shortAt-w.owedShare())/(shortAt-throttleAt), 0), 1)
 }
 
 // RoomBehind returns how far the log may grow before a stream of some age makes it refuse all writes.

@@ -10,7 +10,7 @@ import (
 
 // A node judges its own disk by the log's syncs, and tells its peers in every frame. Each verdict
 // matters only by comparison: disks that share a controller or a storage network hiccup together,
-// and then moving leaders helps nobody. So a node whose disk is shaky takes no leadership from
+// and then moving leaders helps nobody. So a node whose disk is unstable takes no leadership from
 // another, and deposes none. Package health defines the verdicts.
 
 // wait returns how long the disk is known to have spent on the batch that is being written.
@@ -32,8 +32,8 @@ func (w *Writer) SetReadsHang(hang bool) { w.readsHang = hang }
 // Excuse keeps a pause of the process from counting against the disk.
 func (w *Writer) Excuse(pause time.Duration) { w.sealedAt += pause }
 
-// Shaky is [health.Disk.Shaky].
-func (w *Writer) Shaky() bool { return w.health.Shaky(w.loop.Now(), w.wait()) }
+// Unstable is [health.Disk.Unstable].
+func (w *Writer) Unstable() bool { return w.health.Unstable(w.loop.Now(), w.wait()) }
 
 // Slow is [health.Disk.Slow].
 func (w *Writer) Slow() bool { return w.health.Slow(w.loop.Now(), w.wait()) }
@@ -58,7 +58,7 @@ func (w *Writer) OutdoneBy(says func(wire.Flags) bool, syncedAt time.Duration) b
 	case w.short() && says(wire.FlagCrowded):
 		return false
 	case w.wait() > health.HungSync:
-		return syncedAt > w.sealedAt+health.ShakySync
+		return syncedAt > w.sealedAt+health.UnstableSync
 	}
 	// A disk that is merely slow under this load gains nothing from one that would be so too.
 	return w.short() || w.space.Full() || !says(wire.FlagSaturated)
@@ -67,10 +67,10 @@ func (w *Writer) OutdoneBy(says func(wire.Flags) bool, syncedAt time.Duration) b
 // Flags returns what the peers are told.
 func (w *Writer) Flags() wire.Flags {
 	return wire.FlagStalled.If(w.Stalled()) |
-		wire.FlagSlow.If(w.Slow() || w.Shaky()) |
+		wire.FlagSlow.If(w.Slow() || w.Unstable()) |
 		wire.FlagSaturated.If(w.health.Relapsed(w.loop.Now())) |
-		wire.FlagJammed.If(w.health.Jammed(w.loop.Now())) |
+		wire.FlagLogFull.If(w.health.LogFull(w.loop.Now())) |
 		wire.FlagCrowded.If(w.owedShare() > overdueAt) |
-		wire.FlagScarce.If(w.OutOfRoom()) |
+		wire.FlagLogLow.If(w.OutOfRoom()) |
 		wire.FlagFull.If(w.space.Full())
 }

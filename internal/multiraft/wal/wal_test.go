@@ -260,7 +260,7 @@ func TestMarks(t *testing.T) {
 		t.Errorf("a full log must be within its bound, and let a unit end: %+v", r.Sizes())
 	}
 	for _, canFree := range []bool{true, false} {
-		if r.WatchRoom(func() bool { return canFree }); (r.Flags()&wire.FlagJammed != 0) != canFree {
+		if r.WatchRoom(func() bool { return canFree }); (r.Flags()&wire.FlagLogFull != 0) != canFree {
 			t.Errorf("it asks to be left alone exactly if that would help, which is %v", canFree)
 		}
 	}

@@ -32,7 +32,7 @@ type end struct {
 
 func (e *end) Send(_ string, parts ...[]byte)      { e.sent = append(e.sent, slices.Concat(parts...)) }
 func (e *end) Activity() peers.Activity            { return peers.Busy }
-func (e *end) DiskShaky() bool                     { return false }
+func (e *end) DiskUnstable() bool                  { return false }
 func (e *end) PeerSlowed()                         {}
 func (e *end) ViewChanged(*peers.Peer, peers.View) {}
 func (e *end) StateChanged(string, bool)           {}

@@ -52,7 +52,7 @@ func (m *memory) admits() float64 {
 	return max(m.ramp(), trickle)
 }
 
-// RoomForBulk returns how much more memory deltas may take before writes are rationed.
+// RoomForBulk returns how much more memory deltas may take before writes are throttled.
 func (s *Scheduler) RoomForBulk() int64 {
 	return int64((7.0/8 - s.memory.load()) * float64(s.memory.hard))
 }

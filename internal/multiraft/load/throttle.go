@@ -16,10 +16,10 @@ func maxWait(share float64) time.Duration {
 // remembered bridges the moments in which a node that is behind has just finished a checkpoint.
 const remembered = 10 * time.Second
 
-// A Ration is the share of each group's writes that a node takes while its disk is behind. Taking
+// A Throttle is the share of each group's writes that a node takes while its disk is behind. Taking
 // all or none would starve whoever happens to come at the wrong times. The zero value takes all.
 // It is safe for concurrent use.
-type Ration struct {
+type Throttle struct {
 	refused atomic.Uint64 // a float64
 	now     atomic.Int64
 	// until is when it is forgotten that some share was refused.
@@ -28,14 +28,14 @@ type Ration struct {
 	room, paidAt atomic.Int64
 }
 
-// A Share is one group's account with a Ration. It belongs to one goroutine at a time.
+// A Share is one group's account with a Throttle. It belongs to one goroutine at a time.
 type Share struct {
 	credit  float64
 	takenAt time.Duration
 }
 
 // Set says what share may be taken from now on.
-func (r *Ration) Set(now time.Duration, share float64) {
+func (r *Throttle) Set(now time.Duration, share float64) {
 	r.now.Store(int64(now))
 	r.refused.Store(math.Float64bits(1 - share))
 	if share < 1 {
@@ -44,13 +44,13 @@ func (r *Ration) Set(now time.Duration, share float64) {
 }
 
 // Lately reports whether the share has been less than all in the last few seconds.
-func (r *Ration) Lately() bool { return r.now.Load() < r.until.Load() }
+func (r *Throttle) Lately() bool { return r.now.Load() < r.until.Load() }
 
 // None reports whether no write at all may be taken.
-func (r *Ration) None() bool { return math.Float64frombits(r.refused.Load()) == 1 }
+func (r *Throttle) None() bool { return math.Float64frombits(r.refused.Load()) == 1 }
 
 // Admit reports whether a group's next write may be taken, and counts it.
-func (r *Ration) Admit(s *Share) bool {
+func (r *Throttle) Admit(s *Share) bool {
 	share := 1 - math.Float64frombits(r.refused.Load())
 	if share == 0 || share == 1 {
 		return share == 1
@@ -64,12 +64,12 @@ func (r *Ration) Admit(s *Share) bool {
 }
 
 // SetRoom says how much may be written before the share would fall.
-func (r *Ration) SetRoom(bytes int64) { r.room.Store(bytes) }
+func (r *Throttle) SetRoom(bytes int64) { r.room.Store(bytes) }
 
 // Charge reports whether a large write may be kept, now that its size is known, and counts it. Large
-// writes stop where rationing would begin, so that the rest is left to small ones. The last may overdraw.
+// writes stop where throttling would begin, so that the rest is left to small ones. The last may overdraw.
 // Without room they go on at a trickle, or small writes could keep them out for ever.
-func (r *Ration) Charge(bytes int) bool {
+func (r *Throttle) Charge(bytes int) bool {
 	const trickle, shortest, longest = 4 << 20, time.Second, 10 * time.Second
 	now := r.now.Load()
 	if r.room.Load() <= 0 && now < r.paidAt.Load() {

@@ -11,7 +11,7 @@ func TestEachGroupGetsItsShareAndASlowOneEverything(t *testing.T) {
 		every time.Duration
 		want  int
 	}{{1, time.Millisecond, 1000}, {0.25, time.Millisecond, 250}, {0.01, time.Second, 1000}, {0, time.Second, 0}} {
-		var r Ration
+		var r Throttle
 		var s Share
 		taken := 0
 		for i := range time.Duration(1000) {
@@ -25,8 +25,8 @@ func TestEachGroupGetsItsShareAndASlowOneEverything(t *testing.T) {
 	}
 }
 
-func TestRationingIsRememberedForAWhile(t *testing.T) {
-	var r Ration
+func TestThrottlingIsRememberedForAWhile(t *testing.T) {
+	var r Throttle
 	for _, c := range []struct {
 		now   time.Duration
 		share float64
@@ -40,7 +40,7 @@ func TestRationingIsRememberedForAWhile(t *testing.T) {
 
 // Hundreds of groups that each got four writes a second would fill the log whatever the share.
 func TestASmallShareHoldsForAGroupOfMiddlingLoad(t *testing.T) {
-	var r Ration
+	var r Throttle
 	var s Share
 	taken := 0
 	for i := range time.Duration(1000) {
@@ -54,7 +54,7 @@ func TestASmallShareHoldsForAGroupOfMiddlingLoad(t *testing.T) {
 }
 
 func TestLargeWritesStopAtTheRoomAndThenTrickle(t *testing.T) {
-	var r Ration
+	var r Throttle
 	r.SetRoom(12 << 20)
 	taken := func(now time.Duration) (n int) {
 		r.Set(now, 1)

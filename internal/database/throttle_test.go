@@ -9,29 +9,29 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
-// A rationedHost's disk is behind, so it takes no write. It counts the load that it is told of.
-type rationedHost struct {
+// A throttledHost's disk is behind, so it takes no write. It counts the load that it is told of.
+type throttledHost struct {
 	*fakeHost
 	load atomic.Int64
 }
 
-type rationedLeadership struct {
+type throttledLeadership struct {
 	leadership
-	h *rationedHost
+	h *throttledHost
 }
 
-func (h *rationedHost) Lead(group uint64, lost func(), done func(leadership, error)) {
-	h.fakeHost.Lead(group, lost, func(l leadership, err error) { done(rationedLeadership{l, h}, err) })
+func (h *throttledHost) Lead(group uint64, lost func(), done func(leadership, error)) {
+	h.fakeHost.Lead(group, lost, func(l leadership, err error) { done(throttledLeadership{l, h}, err) })
 }
 
-func (l rationedLeadership) Ration() error   { return multiraft.ErrOverloaded }
-func (l rationedLeadership) Count(calls int) { l.h.load.Add(int64(calls)) }
+func (l throttledLeadership) Throttle() error { return multiraft.ErrOverloaded }
+func (l throttledLeadership) Count(calls int) { l.h.load.Add(int64(calls)) }
 
 // The balancer gives databases to the node with the least load.
-func TestANodeThatRationsWritesDoesNotLookIdle(t *testing.T) {
-	h := &rationedHost{fakeHost: newFake(t, Options{})}
+func TestANodeThatThrottlesWritesDoesNotLookIdle(t *testing.T) {
+	h := &throttledHost{fakeHost: newFake(t, Options{})}
 	h.putBehind(h)
-	h.expect("ok", "CREATE TABLE t(a)") // which is not rationed
+	h.expect("ok", "CREATE TABLE t(a)") // which is not throttled
 	before := h.load.Load()
 	for range 20 {
 		h.expect(NotApplied.String(), "INSERT INTO t VALUES (1)")
@@ -57,7 +57,7 @@ func TestALargeWriteThatIsNotAdmittedIsUndone(t *testing.T) {
 	h.expect("3", "SELECT count(*) FROM t")
 }
 
-func TestSmallWritesAreNotRationedForWhatBulkWorkHasDone(t *testing.T) {
+func TestSmallWritesAreNotThrottledForWhatBulkWorkHasDone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := withSmallAccount(t, Options{IdleTimeout: time.Hour})
 		const small = "INSERT INTO bulk VALUES (1)"
@@ -65,7 +65,7 @@ func TestSmallWritesAreNotRationedForWhatBulkWorkHasDone(t *testing.T) {
 		bulky.expect("ok", megabytes(3))
 		synctest.Wait()
 		for _, t := range h.m.tenants {
-			t.leadership = rationedLeadership{t.leadership, &rationedHost{}}
+			t.leadership = throttledLeadership{t.leadership, &throttledHost{}}
 		}
 		h.expect("ok", small)
 		bulky.expect("ok", small)
