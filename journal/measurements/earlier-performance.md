@@ -100,7 +100,7 @@ rows, quiet ones shrunk, each request to a random node. There were three kinds o
 
 ² Taking 28,000/s for the highest rate: 42,000/s and 84,000/s were offered for 8 s. That was more than held for the earlier commit, and less than for `ab5452b`.
 
-![Twenty minutes at 15,000 writes/s](../plots/month-end.svg)
+![Twenty minutes at 15,000 writes/s](../plots/month-end-earlier.svg)
 
 The spikes coincide with drops in the rate of the log's syncs, as when the shared disk stalls.
 What [the work on the tail](../decisions/tail-latency.md) gained, in alternating runs of 45 s on EPYC:
