@@ -21,6 +21,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [break-in.md](break-in.md): attacks made from the documents alone, and the few that worked.
 - [separate-machines.md](separate-machines.md): what showed only with a machine to each node.
 - [promises.md](promises.md): the fixed list of promises, and [what checks of it found](promises-checked.md), also [of the newest](promises-checked-again.md).
+- [promises-of-0.1.md](promises-of-0.1.md): the promises of 0.1, and the last check of them.
 - [limits.md](limits.md): limits that break no promise.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes below cost in all.
 - [cost-of-keepers.md](cost-of-keepers.md): what those since d1d15c9 cost at month end.
