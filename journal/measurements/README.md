@@ -26,3 +26,4 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes below cost in all.
 - [cost-of-keepers.md](cost-of-keepers.md): what those since d1d15c9 cost at month end.
 - [backup-checked.md](backup-checked.md): backup, checked from outside.
+- [release-comparisons.md](release-comparisons.md): the release against PostgreSQL, d1d15c9 and the baseline, and the settings tried for PostgreSQL.
