@@ -8,7 +8,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [bars-at-full-size.md](bars-at-full-size.md): the bars for speed and faults, at full size on a quiet machine.
 - [first-two-minutes.md](first-two-minutes.md): why month end is slow straight after an import.
 - [a-hundred-machines.md](a-hundred-machines.md): whether a hundred machines keep the rate per node of five.
-- [a-thousand-machines.md](a-thousand-machines.md): a million databases on a thousand machines of one core.
+- [a-thousand-machines.md](a-thousand-machines.md): why they were not run, and a rehearsal on fifteen.
 - [posting-cost.md](posting-cost.md): what one write costs its leader.
 - [benchmark-method.md](benchmark-method.md): what each shape sends, and what each figure counts.
 - [executor-cost.md](executor-cost.md): what a call costs around SQLite.
@@ -19,6 +19,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [earlier-performance.md](earlier-performance.md): the runs of earlier versions, PostgreSQL's among them.
 - [independent-check.md](independent-check.md): every promise, checked from outside.
 - [break-in.md](break-in.md): attacks made from the documents alone, and the few that worked.
+- [old-disks.md](old-disks.md): 433 block-level restores, and the other bars for old disks.
 - [separate-machines.md](separate-machines.md): what showed only with a machine to each node.
 - [promises.md](promises.md): the fixed list of promises, and [what checks of it found](promises-checked.md), also [of the newest](promises-checked-again.md).
 - [promises-of-0.1.md](promises-of-0.1.md): the promises of 0.1, and the last check of them.

@@ -41,6 +41,16 @@ Those held 2,000 to 3,400 with HAProxy, and 2,400 to 4,800 without; four held th
 - **Through any node it is the tail that fails, not the throughput.** At 2,200 a node 99% of the load was acknowledged, at 306 µs a write against 292 through the map, but p99 was 387 ms.
   Our guess is that calls spread over 99 links are not gathered into packets, and that the tunnel charges for each. No profile was taken, so the node's part is not known.
 
+A later reading of the same reports, second by second, did not settle whether the cause is ours or the network's. Nothing was changed in the nodes. These are the median generator's figures:
+
+- **Each step began after some 15 s without load, and its first second was nearly always its worst.** Through any node at 1,000, p99 was 251 and 150 ms in the first two seconds, and then 81 to 119.
+  Through the map at 2,400 it was 153, and then 75 to 122. A tenth of a step is enough to set its p99, so longer steps might show higher rates, for the fives too.
+- **That is not all of it.** At 2,200 the median write took 72 ms through any node, against 26 through the map, and no second had a p99 under 200.
+- **The tunnel's cores were busy, but not full.** Through any node, the median machine's two that ran it and the generator were some 60 to 70% busy, and the node's own 82 to 88%.
+- **A wrong guess.** The node's process had only 62 to 70% of its core, which is below where [rounds are paced](../decisions/rounds.md), so we took it to be unpaced. But the pace goes by the share of what the process could have had.
+- **An untested guess.** Each node must learn 8,000 routes, and a route from the directory names no leader. So a first call costs a lookup and perhaps a wrong replica, and the least busy firms reach a given node about once a minute.
+  The counts of lookups and retries for each call would tell.
+
 ## What went wrong
 
 - **Three nodes of 29e2b35 crashed under plain load**, one among the fives and two in a first run of the hundred. A connection that its client had reset had no remote address, and the loop that accepts connections read it.

@@ -6,6 +6,41 @@ which one machine cannot show. Does the present code hold there, what is its hig
 
 ## The answer: with 3 GiB, these machines do not hold 15,000/s
 
+One run of 672f4e5, just before release 0.1. **p99 over ten minutes was 178 ms, where the bar is 100, and both faults missed their bars.** Neither left the cluster overloaded, as they had in the run below.
+The audit of 17.5 million postings passed. Memory peaked at 1,584 MB.
+
+![The run at the release](../plots/five-machines-at-the-release.svg)
+
+The machines and limits were of the same kind as below. Each node's control group, the restarted one's too, showed a limit and a peak of 3 GiB. The load began as the import ended.
+
+| Phase, in order | Acknowledged/s | p50, p99 ms | Worst 10 s | Refused | µs a write |
+|---|---|---|---|---|---|
+| Warm-up of 30 s, in which 8,518 calls were never sent | 14,662 | 105, infinite | infinite | 0 | 265 |
+| 15,000/s for ten minutes, with no election | 14,994 | 38, **178** | infinite | 3,960 | 245 |
+| A node killed for 30 s | 14,977 | 57, 346 | 1,483 | 1,398 | 246 |
+| A node paused for 30 s | 14,998 | 53, 272 | 721 | 368 | 253 |
+| 10,000/s for 30 s | 10,007 | 24, 74 | 81 | 0 | 370 |
+| 12,500/s | 12,494 | 26, 94 | 106 | 0 | 297 |
+| 15,000/s | 15,010 | 41, 109 | 124 | 0 | 260 |
+| 17,500/s | 17,399 | 51, 315 | 549 | 863 | 229 |
+| 20,000/s | 19,530 | 80, infinite | infinite | 12,088 | 214 |
+| 25,000/s | 23,740 | 281, infinite | infinite | 28,460 | 189 |
+
+So the highest step under 100 ms was 12,500/s, and under 150 ms 15,000/s. Half a minute flatters, as the two rows for 15,000/s show.
+
+| | Killed | Paused |
+|---|---|---|
+| Its busy databases had all written again | 2,275 ms (bar 400) | 1,342 ms (bar 1,000) |
+| Unknown outcomes | 471 | None, but 2,027 requests sent to that node are not counted |
+| Level | after 79 s, and 1,598 MiB of copies | after 79 s, and 1,625 MiB |
+
+- **The hosts took 0.5, 1.0, 1.1, 1.6 and 3.7% of the cores** over the ten minutes, and at most 22% of one in any 5 s. Around the faults they took at most 3.9%, and 12% in 5 s.
+  That is far less than below, so the two runs do not show how much of the gain is the code's.
+- **The cores were 85 to 95% busy or stolen**, and 32 to 37% of their time went to the kernel. No profile was taken.
+- **On average the disks were within their caps**, at 1,000 to 1,600 operations and 44 to 53 MiB a second. Some 450 of those were reads.
+
+## An earlier run with 3 GiB, on busier hosts
+
 One run of 81eea0e. **p99 over ten minutes was 958 ms, where the bar is 100. After either fault the cluster stayed overloaded for minutes.** No lower rate was tried, so its highest is not known.
 The ten minutes had 44,935 refusals and 51 elections. Memory peaked at 1,687 MB, and the audit of 17.9 million postings passed.
 
