@@ -33,10 +33,10 @@ func TestVerdicts(t *testing.T) {
 		"sound":           {syncs{quick, quick}, quick, ""},
 		"busy":            {slices.Repeat(syncs{slowSync, quick}, 2*slowRun), 0, ""},
 		"one hiccup":      {syncs{quick, hung}, 0, "unstable"},
-		"slow throughout": {run, 0, "failing unstable slow"},
-		"recovering":      {append(run, quick), 0, "unstable slow"},
-		"hanging":         {nil, hung, "failing unstable slow stalled"},
-		"between hangs":   {syncs{hung, hung}, 0, "failing unstable slow stalled"},
+		"slow throughout": {run, 0, "failing slow unstable"},
+		"recovering":      {append(run, quick), 0, "slow unstable"},
+		"hanging":         {nil, hung, "failing slow stalled unstable"},
+		"between hangs":   {syncs{hung, hung}, 0, "failing slow stalled unstable"},
 	} {
 		var d Disk
 		var now time.Duration
