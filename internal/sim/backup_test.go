@@ -261,22 +261,27 @@ func (v *simSaver) Steward() bool                                        { retur
 
 // restore returns the version that the archive gives for an entry, or nil for a gap.
 func (s *backedScene) restore(index uint64) *version {
+	v, _ := s.restoreOrGap(index)
+	return v
+}
+
+func (s *backedScene) restoreOrGap(index uint64) (_ *version, gap *backup.Gap) {
 	f, _ := disk.NewMem(nil).Open("file", disk.Create)
 	at := backup.At{Bookmark: backup.Bookmark{Group: s.db.id, Index: index}}
 	_, err := s.archive.Packs(nil).Restore(s.t.Context(), backup.Database{Name: s.db.name, Group: s.db.id}, at, time.Time{}, f)
-	if errors.As(err, new(*backup.Gap)) {
-		return nil
+	if errors.As(err, &gap) {
+		return nil, gap
 	}
 	s.expect(err, nil)
 	size, _ := f.Size()
 	v, _ := s.db.identify(io.NewSectionReader(f, 0, size), 0, size)
-	return v
+	return v, nil
 }
 
 func TestEveryAcknowledgedWriteIsRestoredRightlyOrInAListedGap(t *testing.T) {
 	performBacked(t, func(s *backedScene) {
-		s.pass(10 * time.Second) // the history begins with its first base
 		acknowledged, last, away := map[uint64]*version{}, uint64(0), false
+		early, baseDue := uint64(0), time.Now().Add(10*time.Second) // no later write may precede the first base
 		toggleOutage := func() {
 			from, to := s.bucket, s.bucket+".away"
 			if away = !away; !away {
@@ -297,6 +302,9 @@ func TestEveryAcknowledgedWriteIsRestoredRightlyOrInAListedGap(t *testing.T) {
 				}
 				return leader != nil
 			})
+			if time.Now().Before(baseDue) {
+				early = last
+			}
 			return leader
 		}
 		for range 25 {
@@ -322,8 +330,10 @@ func TestEveryAcknowledgedWriteIsRestoredRightlyOrInAListedGap(t *testing.T) {
 		s.pass(10 * time.Second)
 		missing, gaps := 0, 0
 		for index, want := range acknowledged {
-			if got := s.restore(index); got == nil && index != last {
-				missing++
+			if got, gap := s.restoreOrGap(index); gap != nil && index != last {
+				if gap.Before != nil || gap.Cause != nil || index > early { // or else the history had yet to begin
+					missing++
+				}
 			} else if got != want {
 				s.failf("backup: entry %d is restored as %v, and was %v", index, got, want)
 			}

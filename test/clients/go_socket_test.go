@@ -137,13 +137,15 @@ func TestGoOverWebSocket(t *testing.T) {
 		t.Fatalf("acknowledged writes are missing from %v", lines)
 	}
 
-	var done, failed atomic.Int64
+	var done, refused, failed atomic.Int64
 	var workers sync.WaitGroup
 	for range 4 {
 		workers.Go(func() {
 			for range 25 {
 				if err := insert("equal"); err == nil {
 					done.Add(1)
+				} else if strings.Contains(err.Error(), "an equal statement") {
+					refused.Add(1) // and so not run, since no socket breaks here
 				} else {
 					failed.Add(1)
 				}
@@ -151,7 +153,11 @@ func TestGoOverWebSocket(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d of 100 equal writes failed", failed.Load())
+	t.Logf("%d of 100 equal writes were refused", refused.Load())
+	// A note comes from a write that has run, and can refuse each of the four workers once.
+	if ran := done.Load() + failed.Load(); refused.Load() > 4*ran {
+		t.Errorf("%d sound writes were taken for repeats of %d", refused.Load(), ran)
+	}
 	if n := int64(countLines(t, overHTTP)["equal"]); n < done.Load() || n > done.Load()+failed.Load() {
 		t.Errorf("%d equal writes were done and %d failed, and there are %d rows", done.Load(), failed.Load(), n)
 	}
