@@ -24,11 +24,14 @@ func NewBuffer(limit int64, halfFull func()) *Buffer {
 	return &Buffer{limit: limit, halfFull: halfFull, latest: map[uint64]*Run{}}
 }
 
+// Now returns the present, as the Time of a change.
+func (b *Buffer) Now() int64 { return time.Now().UnixMicro() }
+
 // Add takes a change that was made to the File and Changed of from. One without a Time has not been acknowledged yet, and
 // gets the present, which therefore lies between its request and its answer.
 func (b *Buffer) Add(group uint64, name string, from Position, c Change) {
 	if c.Time == 0 {
-		c.Time = time.Now().UnixMicro()
+		c.Time = b.Now()
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -15,6 +15,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since d1d15c9**
 
+- [A restore to a time lacked a write that had been acknowledged before it](write-dated-after-its-answer.md)
 - [Kills left gaps in the backup beside a sound bucket](backup-gaps-beside-a-sound-bucket.md)
 - [Spooled rows expired before their commit](spooled-rows-expire-before-their-commit.md)
 - [A part of the directory set replicas aside, though no disk was lost](growing-group-sets-a-replica-aside.md)

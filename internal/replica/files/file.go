@@ -130,6 +130,9 @@ type File struct {
 	unloaded bool
 	// generation is nil until the first is installed.
 	*generation
+
+	// commitTimes ascend. See NoteCommitted.
+	commitTimes []commitTime
 }
 
 // generation is one copy of a file, in a directory of its own.

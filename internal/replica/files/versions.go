@@ -1,6 +1,8 @@
 package files
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/commit"
@@ -17,6 +19,35 @@ type tap struct {
 // Tap has the changes of the tenants that the node leads put into a buffer, or with nil no longer.
 func (s *Scheduler) Tap(buffer *commit.Buffer) { s.tap.buffer = buffer }
 
+// A commitTime says when a leader learned that its log was committed up to an index.
+type commitTime struct {
+	index uint64
+	time  int64
+}
+
+// NoteCommitted comes before a leader answers for any entry up to an index. The file gets an entry only once the
+// leader's own disk has it, which may be after that answer, and so too late to date it.
+func (f *File) NoteCommitted(index uint64) {
+	buffer := f.s.tap.buffer
+	if buffer == nil || index <= f.fed || f.state != sound {
+		return
+	}
+	f.commitTimes = slices.DeleteFunc(f.commitTimes, func(c commitTime) bool { return c.index <= f.fed })
+	if timeOf(f.commitTimes, index) == 0 {
+		f.commitTimes = append(f.commitTimes, commitTime{index, buffer.Now()})
+	}
+}
+
+// timeOf returns zero for an entry whose commit has not been noted.
+func timeOf(times []commitTime, index uint64) int64 {
+	for _, c := range times {
+		if index <= c.index {
+			return c.time
+		}
+	}
+	return 0
+}
+
 // tell comes just before the file takes a unit. One that cannot be read is left out, like one that finds
 // the buffer full.
 func (t tap) tell(f *File, unit entries.Unit, last *pb.Entry) {
@@ -25,7 +56,7 @@ func (t tap) tell(f *File, unit entries.Unit, last *pb.Entry) {
 	}
 	if change, err := unit.Change(last); err == nil {
 		if change.Term == f.log.Hard().Term { // an earlier leader's may have been acknowledged long ago
-			change.Time = 0
+			change.Time = timeOf(f.commitTimes, last.GetIndex())
 		}
 		t.buffer.Add(f.group, f.owner.Config().Name, commit.Position{File: f.Version(), Changed: f.Changed()}, change)
 	}
