@@ -3,6 +3,40 @@
 All runs are at half size, on 32-core AMD EPYC virtual machines that ran nothing else. Each table had a fresh machine, so compare only within one.
 A step reads "writes/s (how long it ran): p50 in ms, p99 in ms, CPU µs a write". A step that cannot hold may end early. Security and backup are off unless named.
 
+## In memory
+
+    half="--scale 0.5 --dir /dev/shm"
+    flotilla bench month-end $half --rate 25000,30000,35000,40000 --phases steady@1000/10s,steady@15000/15s,ascend/60s
+    go run ./tools/postgres-bench $half --warm-up 0 --rate 10000,12500,15000 --phases steady@7500/20s,steady@1000/10s,ascend/60s
+
+The older commits ran under their own generators, with `search` changed to step up likewise. Three clusters ran at once, on ten CPUs each, and took turns on those.
+
+| | Release (0e89cfe) | d1d15c9 | PostgreSQL 15, two runs | b1bc904 |
+|---|---|---|---|---|
+| Highest rate that held for 60 s | under 25,000; 30,000; 30,000 | under 20,000; 20,000; 20,000 | 10,000; 10,000 | 7,500 each time |
+| p50 at 1,000/s, ms | 3.5, 3.4, 3.5 | 2.8, 2.4, 2.6 | 1.3, 1.3 | 19, 20, 20 |
+| p50 at 15,000/s, ms | 35, 13, 11 | 27, 15, 15 | not reached | not reached |
+
+That is 1.5 times d1d15c9 and 3 times PostgreSQL, against targets of 1.6 and 3.2. The steps are coarse: d1d15c9 nearly held 25,000/s, where a write cost it 183 and 188 µs, and the release 174 and 177.
+The median missed its 10 ms at 15,000/s, and a node's memory its 1.5 GB, with 1.7 and 1.6 in the runs that reached 35,000/s.
+Neighbours cost much: the last run, with backup, had the fewest and was the fastest, so it does not show backup's cost.
+PostgreSQL's first step is its warm-up. Security, transactions, the wide shape and nodes of four CPUs were not run.
+
+| Run | Steps | Audit |
+|---|---|---|
+| 0e89cfe | 1,000 (10 s): 3.5, 14.3, 1379; 15,000 (15 s): 35, 135, 291; 25,000 (2 s): 169, ∞, 232 **missed** | passed |
+| d1d15c9 | 1,000 (10 s): 2.8, 37, 1608; 15,000 (15 s): 27, 139, 290; 20,000 (22 s): 45, 202, 231 **missed** | passed |
+| PostgreSQL | 7,500 (20 s): 7.4, 692, 644 **missed**; 1,000 (10 s): 1.3, 2.9, 1142; 10,000 (60 s): 5.2, 35, 479; 12,500 (7 s): 22, 811, 414 **missed** | passed |
+| b1bc904 | 1,000 (10 s): 19.3, 36, 1404; 7,500 (60 s): 25, 132, 492; 10,000 (43 s): 28, 172, 402 **missed** | passed |
+| 0e89cfe | 1,000 (10 s): 3.4, 7.3, 1359; 15,000 (15 s): 13.2, 58, 277; 25,000 (60 s): 25, 80, 174; 30,000 (60 s): 40, 141, 151; 35,000 (23 s): 55, 195, 134 **missed** | passed |
+| d1d15c9 | 1,000 (10 s): 2.4, 13.4, 1247; 15,000 (15 s): 14.5, 70, 283; 20,000 (60 s): 27, 88, 220; 25,000 (39 s): 37, 193, 183 **missed** | passed |
+| PostgreSQL | 7,500 (20 s): 5.1, 518, 632 **missed**; 1,000 (10 s): 1.3, 2.6, 1031; 10,000 (60 s): 5.1, 37, 475; 12,500 (37 s): 8.6, 212, 390 **missed** | passed |
+| b1bc904 | 1,000 (10 s): 19.7, 36, 1509; 7,500 (60 s): 25, 112, 484; 10,000 (19 s): 31, ∞, 413 **missed** | passed |
+| 0e89cfe | 1,000 (10 s): 3.5, 7.9, 1477; 15,000 (15 s): 10.6, 52, 274; 25,000 (60 s): 32, 130, 177; 30,000 (60 s): 45, 132, 153; 35,000 (12 s): 64, 401, 139 **missed** | passed |
+| b1bc904 | 1,000 (10 s): 19.5, 36, 1465; 7,500 (60 s): 25, 104, 487; 10,000 (21 s): 32, 336, 424 **missed** | passed |
+| d1d15c9 | 1,000 (10 s): 2.6, 20.0, 1378; 15,000 (15 s): 15.2, 80, 283; 20,000 (60 s): 30, 93, 221; 25,000 (22 s): 41, ∞, 188 **missed** | passed |
+| 0e89cfe, `--backup` | 15,000 (10 s): 5.5, 21, 258; 25,000 (30 s): 13.5, 52, 168 | passed |
+
 ## On reference nodes
 
     flotilla bench month-end --reference --scale 0.5 --warm-up 25s --rate 20000,25000,30000,35000 --phases ascend/30s
