@@ -6,6 +6,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [twice-the-rush.md](twice-the-rush.md): 30,000/s, a kill and a pause, against d1d15c9.
 - [faults-at-the-release.md](faults-at-the-release.md): each fault once more, why a takeover is slow at full size, and overload that lasts.
 - [bars-at-full-size.md](bars-at-full-size.md): the bars for speed and faults, at full size on a quiet machine.
+- [twenty-minutes.md](twenty-minutes.md): month end at full size, secure and with backup.
 - [first-two-minutes.md](first-two-minutes.md): why month end is slow straight after an import.
 - [a-hundred-machines.md](a-hundred-machines.md): whether a hundred machines keep the rate per node of five.
 - [a-thousand-machines.md](a-thousand-machines.md): why they were not run, and a rehearsal on fifteen.
