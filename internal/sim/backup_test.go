@@ -259,12 +259,7 @@ func (v *simSaver) Drill(context.Context, func(disk.File) error) error   { retur
 func (v *simSaver) Near(string) bool                                     { return true }
 func (v *simSaver) Steward() bool                                        { return false }
 
-// restore returns the version that the archive gives for an entry, or nil for a gap.
-func (s *backedScene) restore(index uint64) *version {
-	v, _ := s.restoreOrGap(index)
-	return v
-}
-
+// restoreOrGap returns what the archive gives for an entry.
 func (s *backedScene) restoreOrGap(index uint64) (_ *version, gap *backup.Gap) {
 	f, _ := disk.NewMem(nil).Open("file", disk.Create)
 	at := backup.At{Bookmark: backup.Bookmark{Group: s.db.id, Index: index}}
