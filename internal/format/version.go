@@ -14,6 +14,8 @@ const (
 	First Version = iota + 1
 	// Second is that of 0.1.0. Both allow the same, since no earlier build can run beside that one.
 	Second
+	// Third is that of the release after 0.1.0. CHANGELOG.md lists what waits for it.
+	Third
 
 	next
 )
