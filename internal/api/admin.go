@@ -57,7 +57,6 @@ type Cluster interface {
 	Upgrade(ctx context.Context) (cluster.Upgraded, error)
 
 	Nodes(ctx context.Context) ([]cluster.Node, error)
-	CellNodes() func(database string) []string
 	Drain(ctx context.Context, node string) error
 	ConfirmDisk(ctx context.Context, node string) error
 	Remove(ctx context.Context, node string, lost []string) error

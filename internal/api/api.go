@@ -26,7 +26,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/api/fastpath"
-	"github.com/flotilla-db/flotilla/internal/api/resend"
 	"github.com/flotilla-db/flotilla/internal/api/socket"
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -34,7 +33,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
-	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
@@ -66,8 +64,6 @@ type Options struct {
 	Node, PublicURL string
 	// Peers reaches the other nodes, if there are any.
 	Peers *rpc.Peers
-	// Data is the node's directory. Without one, nothing outlasts the Server.
-	Data disk.FS
 	// Spool may be zero, if no cursor is ever too large for its response.
 	Spool Spool
 
@@ -147,16 +143,9 @@ func New(o Options) (*Server, error) {
 		Controller: s.controller, Node: o.Node, PublicURL: o.PublicURL, TLS: s.tls != nil,
 		Peers: o.Peers, IsMember: func(node string) bool { return o.Cluster.HTTPAddress(node) != "" },
 	})
-	if o.Data == nil {
-		o.Data = disk.NewMem(nil)
-	}
-	resends, err := resend.New(o.Data, o.Peers, o.Cluster.CellNodes)
-	if err != nil {
-		return nil, err
-	}
 	s.sockets = socket.NewServer(s.controller, socket.Options{
 		Share: min(max(s.o.MaxConnections/3, 1), maxSockets), PingInterval: o.PingInterval,
-		Resends: resends, Registerer: o.Registerer, Logger: s.o.Logger,
+		Registerer: o.Registerer, Logger: s.o.Logger,
 	})
 	s.mux = s.routes()
 	s.http = &http.Server{

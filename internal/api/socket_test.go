@@ -301,7 +301,7 @@ func TestSocketClosesOnBadMessages(t *testing.T) {
 func TestSocketRefusesOtherSubprotocols(t *testing.T) {
 	f := start(t, Options{})
 	a := f.do("GET /db/acme", nil, "Upgrade", "websocket", "Sec-WebSocket-Protocol", "hrana3-protobuf")
-	f.expect(a, 400, "hrana3, hrana2 or hrana1")
+	f.expect(a, 400, "hrana3 or hrana2")
 }
 
 // A buggyRouter panics on the goroutine that gives it a call which says BUG.

@@ -46,7 +46,7 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 		fail(w, r, lostName())
 	default:
 		fail(w, r, admission.NotFound.Because("a database answers POST v2/pipeline, v3/pipeline and "+
-			"v3/cursor in JSON, and WebSocket with hrana1, hrana2 or hrana3"))
+			"v3/cursor in JSON, and WebSocket with hrana2 or hrana3"))
 	}
 }
 

@@ -271,19 +271,6 @@ func (c *Cluster) Settle(ctx context.Context) { c.janitor.Settle(ctx) }
 // HTTPAddress returns where clients reach a node, or "". It takes no lock.
 func (c *Cluster) HTTPAddress(node string) string { return c.members.HTTPAddress(node) }
 
-// CellNodes returns a function that names the nodes of a database's cell, as of now. It asks no other node.
-func (c *Cluster) CellNodes() func(database string) []string {
-	v := c.members.View()
-	return func(database string) (names []string) {
-		if v != nil {
-			for _, n := range v.Cell(v.CellFor(database)) {
-				names = append(names, n.Name)
-			}
-		}
-		return names
-	}
-}
-
 // Deadline is [remote.Groups.Deadline].
 func (c *Cluster) Deadline(ahead time.Duration) string { return c.groups.Deadline(ahead) }
 

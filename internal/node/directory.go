@@ -11,7 +11,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/flotilla-db/flotilla/internal/api/resend"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
@@ -20,7 +19,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
-const tempDir = "tmp"
+const (
+	tempDir = "tmp"
+	// Release 0.1.0 kept empty files there, which nothing reads any more.
+	oldNotesDir = "unanswered"
+)
 
 var (
 	// ownFiles are the files that a node makes at the top of its data directory. A name that is
@@ -33,7 +36,7 @@ var (
 	// ownDirs are the directories, each with a test for the names in it.
 	ownDirs = map[string]func(name string) bool{
 		datadir.Log:      raftlog.Makes,
-		resend.Dir:       resend.Makes,
+		oldNotesDir:      regexp.MustCompile(`^(\S+ ){4}[0-9]+$`).MatchString,
 		datadir.Replicas: datadir.IsReplica,
 		datadir.SetAside: regexp.MustCompile(`^[0-9]+$`).MatchString,
 	}

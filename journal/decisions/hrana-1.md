@@ -1,5 +1,8 @@
 # Hrana 1, for the Go driver
 
+**Hrana 1 is now refused.** Release 0.1.0 served it as described below, and [that lost and doubled writes](../bugs/go-socket-repeats-a-write-that-a-paused-node-holds.md).
+Taking its writes only inside a transaction would have ended the repeats, but not the loss: a pooled socket can be inside somebody else's transaction. Taking only reads would have left stale ones.
+
 **The problem.** The Go driver's WebSocket offers only `hrana1`, which we refused, so all twelve of its suite's cases failed. The protocol is a subset of
 what we had. The reason to refuse was `database/sql`. The driver reports any failed read as a bad connection, and the pool then sends the statement again
 on another. So a node's death could apply a write twice, and report one success. Reading the driver showed a second fault: after a failed `COMMIT` its
@@ -13,7 +16,7 @@ connection goes back to the pool, still in the transaction, and later writes wou
 | Remember unanswered writes at the leader | The node that dies may be the leader too |
 | Record them in the database | A second commit for each write, to say that its answer has arrived |
 
-**Chosen.** A write outside a transaction is first noted, on disk, at a majority of the database's cell (`api/resend`). An equal write that meets the note asks
+**Chosen.** A write outside a transaction is first noted, on disk, at a majority of the database's cell . An equal write that meets the note asks
 the first one's node. It goes on if that client answers a ping, has sent more, or has said goodbye. Otherwise it gets `OUTCOME_UNKNOWN`,
 which the pool does not retry. A socket whose `BEGIN`, `COMMIT` or `ROLLBACK` has failed is rolled back and closed. The driver's twelve cases pass.
 

@@ -172,3 +172,16 @@ func TestGoCommitsNoRestOfATransactionThatItsDriverRolledBack(t *testing.T) {
 		}
 	}
 }
+
+// Over WebSocket, database/sql repeats writes unasked, and pools connections that are in a transaction.
+func TestGoOverWebSocketIsToldToUseHTTP(t *testing.T) {
+	c := startCluster(t)
+	overHTTP := open(t, c, "acme")
+	db, err := sql.Open("libsql", strings.Replace(c.url, "http", "ws", 1)+"/db/acme/?authToken="+c.token("acme", false))
+	check(t, err)
+	defer db.Close()
+	_, err = db.Exec("INSERT INTO lines VALUES ('a', 1)")
+	if err == nil || !strings.Contains(err.Error(), "https://") || len(countLines(t, overHTTP)) > 0 {
+		t.Errorf("the write got %v", err)
+	}
+}

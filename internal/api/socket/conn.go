@@ -37,7 +37,6 @@ const (
 type conn struct {
 	server   *Server
 	ws       *websocket.Conn
-	cork     *cork // set by serve
 	client   Client
 	database string
 	from     *netip.AddrPort
@@ -50,29 +49,20 @@ type conn struct {
 	transactions atomic.Int32 // streams that may be inside one
 	broken       atomic.Bool  // no answer can reach the client, so no request should start
 
-	hrana1 bool
-	// Once spoiled is set, no more requests run. It is closed when the socket has been.
-	spoiled     atomic.Pointer[chan struct{}]
-	ended       chan struct{}                 // closed when no more can be read
-	saidGoodbye bool                          // the client has closed it as the protocol asks; set before ended
-	latest      atomic.Pointer[chan struct{}] // closed when the next message comes
-
 	token  atomic.Pointer[string] // of the last hello; nil before
 	heard  atomic.Int64           // how many messages have come
 	seated bool                   // guarded by the server's mutex
 }
 
 type outgoing struct {
-	message  []byte
-	holds    []admission.Hold // released once the message is written
-	written  chan struct{}    // closed then, if there is one
-	delivery *delivery        // if set, the client is to confirm the message
+	message []byte
+	holds   []admission.Hold // released once the message is written
+	written chan struct{}    // closed then, if there is one
 }
 
 func newConn(s *Server, ws *websocket.Conn, database string, client Client, from netip.AddrPort) *conn {
 	return &conn{
 		server: s, ws: ws, client: client, database: database, from: &from,
-		hrana1: ws.Subprotocol() == hrana1, ended: make(chan struct{}),
 		account: s.controller.NewAccount(),
 		slots:   make(chan struct{}, maxInFlight),
 		out:     make(chan outgoing, maxInFlight),
@@ -92,7 +82,6 @@ func protocolError(reason string) error {
 }
 
 func (c *conn) serve(k *cork) {
-	c.cork = k
 	ctx, cancel := context.WithCancel(c.server.aborted)
 	defer cancel()
 	defer c.server.unseat(c)
@@ -113,8 +102,6 @@ func (c *conn) serve(k *cork) {
 	if !violated {
 		c.broken.Store(true)
 	}
-	c.saidGoodbye = websocket.CloseStatus(err) == websocket.StatusNormalClosure
-	close(c.ended)
 	c.runners.Wait()
 	close(c.out)
 	session.close()
@@ -180,9 +167,7 @@ func (c *conn) read(session *session) error {
 		if kind != websocket.MessageText {
 			return &violation{websocket.StatusUnsupportedData, "Hrana in JSON uses text frames"}
 		}
-		if c.heard.Add(1); c.hrana1 {
-			c.noteMessage()
-		}
+		c.heard.Add(1)
 		c.slots <- struct{}{}
 		if session.greeted {
 			deadline.Reset(admission.TransferTime(c.server.controller.MaxBody()))
@@ -250,13 +235,7 @@ func (c *conn) write(k *cork) {
 	for m := range c.out {
 		deadline.Reset(admission.TransferTime(int64(len(m.message))))
 		k.holding.Store(len(c.out) > 0 && m.written == nil)
-		var err error
-		if m.delivery != nil {
-			err = m.delivery.send(m.message)
-		} else {
-			err = c.ws.Write(context.Background(), websocket.MessageText, m.message)
-		}
-		if err != nil {
+		if c.ws.Write(context.Background(), websocket.MessageText, m.message) != nil {
 			c.broken.Store(true)
 			_ = c.ws.CloseNow()
 		}
@@ -292,13 +271,12 @@ func (c *conn) watch(ctx context.Context) {
 }
 
 // ping drops a client that shows no sign of life. While it has requests in flight the socket may
-// not be read, nor its pong seen; the writer's deadline then does the same. The Go driver
-// reads nothing between its calls, so there the ping only has TCP find out.
+// not be read, nor its pong seen; the writer's deadline then does the same.
 func (c *conn) ping(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, max(c.server.o.PingInterval, helloTimeout))
 	defer cancel()
 	heard, busy := c.heard.Load(), len(c.slots) > 0
-	if c.ws.Ping(ctx) != nil && !c.hrana1 && !busy && c.heard.Load() == heard {
+	if c.ws.Ping(ctx) != nil && !busy && c.heard.Load() == heard {
 		c.client.Drop()
 	}
 }

@@ -23,7 +23,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
-	"github.com/flotilla-db/flotilla/internal/api/resend"
+)
+
+// Hrana 1 is accepted only to refuse its hello, since its one user, the Go driver, shows nothing of an HTTP error.
+// That driver repeats writes unasked, and pools sockets that are in a transaction: see journal/decisions/hrana-1.md.
+const (
+	hrana1   = "hrana1"
+	noHrana1 = "Hrana 1 is not supported, since its driver can repeat or lose a write. Give the driver this " +
+		"database's https:// or http:// URL: see Upgrade steps in CHANGELOG.md"
 )
 
 var subprotocols = []string{"hrana3", "hrana2", hrana1}
@@ -32,7 +39,6 @@ var subprotocols = []string{"hrana3", "hrana2", hrana1}
 type Options struct {
 	Share        int           // how many sockets one database may have
 	PingInterval time.Duration // 0 means defaultPingInterval
-	Resends      *resend.Guard
 	Registerer   prometheus.Registerer
 	Logger       *slog.Logger
 }
@@ -69,9 +75,6 @@ func NewServer(g *admission.Controller, o Options) *Server {
 	s.open = promauto.With(o.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "flotilla_websockets", Help: "Open WebSocket connections.",
 	})
-	if o.Resends != nil {
-		go o.Resends.Run(s.aborted)
-	}
 	return s
 }
 
@@ -83,7 +86,7 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string,
 		return p
 	}
 	if !offersSubprotocol(r) {
-		return admission.BadRequest.Because("offer the WebSocket subprotocol hrana3, hrana2 or hrana1")
+		return admission.BadRequest.Because("offer the WebSocket subprotocol hrana3 or hrana2")
 	}
 	if !s.admit() {
 		return admission.NotApplied.Because("this node is shutting down; connect to another")
@@ -94,7 +97,6 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string,
 		Subprotocols: subprotocols, InsecureSkipVerify: s.controller.Secure(),
 	}
 	cork := &cork{ResponseWriter: w}
-	options.OnPongReceived = cork.notePong
 	ws, err := websocket.Accept(cork, r, &options)
 	if err != nil {
 		return nil // Accept has answered

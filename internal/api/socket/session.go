@@ -115,6 +115,8 @@ func (s *session) hello(token string) error {
 	status := websocket.StatusPolicyViolation
 	grant, p := c.server.controller.Authorize(c.database, token)
 	switch {
+	case c.ws.Subprotocol() == hrana1:
+		p = admission.BadRequest.Because(noHrana1)
 	case p != nil:
 	case !c.server.seat(c):
 		status, p = websocket.StatusTryAgainLater, admission.NotApplied.Because(

@@ -23,9 +23,7 @@ type job struct {
 	// refused is why it has no grant. It still takes its turn, which ends its stream's transaction.
 	refused  *admission.Problem
 	answered bool
-	alone    bool          // it shares no call
 	written  chan struct{} // if set, it is closed once the answer has been written
-	delivery *delivery     // see [outgoing]
 	crossed  bool          // it may have been sent before its client knew that the stream's BEGIN was refused
 }
 
@@ -68,7 +66,6 @@ type stream struct {
 func (s *stream) enqueue(j *job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	j.alone = s.conn.hrana1
 	s.queue = append(s.queue, j)
 	if !s.running {
 		s.running = true
@@ -93,7 +90,7 @@ func (s *stream) run() {
 			j.hold.Release()
 		}
 		s.reply.Release()
-		if written := jobs[len(jobs)-1].written; written != nil && !s.conn.hrana1 {
+		if written := jobs[len(jobs)-1].written; written != nil {
 			<-written
 			s.markCrossed()
 		}
@@ -101,7 +98,7 @@ func (s *stream) run() {
 }
 
 func (s *stream) answer(j *job, a hrana.RawAnswer, holds ...admission.Hold) {
-	s.conn.out <- outgoing{a.Message(j.RequestID), append(holds, j.room), j.written, j.delivery}
+	s.conn.out <- outgoing{a.Message(j.RequestID), append(holds, j.room), j.written}
 	j.answered = true
 }
 
@@ -117,8 +114,7 @@ func (s *stream) next() []*job {
 	first, n := s.queue[0], 1
 	for size := first.size(); first.needsLeader() && s.opening.state == notRefused && n < len(s.queue); n++ {
 		j := s.queue[n]
-		if size += j.size(); size > admission.Small || j.Type != hrana.MsgOnStream ||
-			j.grant != first.grant || j.alone {
+		if size += j.size(); size > admission.Small || j.Type != hrana.MsgOnStream || j.grant != first.grant {
 			break
 		}
 	}
@@ -148,10 +144,8 @@ func (s *stream) local(j *job) {
 // The ones that the leader deferred go back to the front of the queue.
 func (s *stream) call(list *[]*job) {
 	jobs := *list
-	var answers []hrana.RawAnswer
-	if s.conn.hrana1 {
-		answers = append(answers, s.askForGo(jobs[0]))
-	} else if answers = s.withhold(jobs); answers == nil {
+	answers := s.withhold(jobs)
+	if answers == nil {
 		answers = s.ask(jobs)
 	}
 	if n := slices.IndexFunc(answers, deferred); n > 0 {
@@ -278,9 +272,6 @@ func (s *stream) beginBody(size int) []byte {
 }
 
 func (s *stream) do(body []byte) admission.Response {
-	if s.conn.hrana1 {
-		body = database.GoDriver.Sign(body)
-	}
 	return s.conn.server.controller.Do(&admission.Exchange{
 		Grant: s.grant, Kind: database.Socket, Body: body, From: s.conn.from,
 	})
