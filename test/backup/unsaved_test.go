@@ -41,7 +41,7 @@ func TestRestartsDuringAnOutageLoseNothing(t *testing.T) {
 	}
 	s.awaitState("behind")
 	s.must(s.node().Delete("acme"))
-	spooled := storetest.Files(t, s.Nodes[0].Dir, "-0000000001-")
+	spooled := storetest.Files(t, filepath.Join(s.Nodes[0].Dir, "tmp", "spool"), "-0000000001-")
 	s.must(os.WriteFile(strings.Replace(spooled[0], "-0000000001-", "-0000000009-", 1), []byte("torn by a crash"), 0o600))
 	s.bucket.Set(storetest.None)
 	s.awaitSaved()
