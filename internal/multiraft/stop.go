@@ -49,6 +49,8 @@ type final struct {
 	g *group
 	// last and term are its last entry and its term when the node began to stop.
 	last, term uint64
+	// unjudged says that the file was of no use as the node ceased to log, so that nobody has vouched for it.
+	unjudged bool
 }
 
 // Shutdown stops serving, writes all committed entries into their files and then calls done.
@@ -66,10 +68,13 @@ func (e *Engine) Shutdown(done func()) {
 func (f *final) begin() {
 	g := f.g
 	defer g.contain()
-	if g.requests.fail(&NotLeaderError{}); g.state != running {
+	if g.requests.fail(&NotLeaderError{}); g.state > restarting {
 		return
 	}
-	if f.last, f.term = g.log.Last(), g.log.Hard().Term; g.lead != nil {
+	if f.last, f.term = g.log.Last(), g.log.Hard().Term; g.state != running {
+		return
+	}
+	if g.lead != nil {
 		g.lead.endProposer()
 	}
 	f.hurryElection()
@@ -155,6 +160,7 @@ func (s *stop) tick() {
 	listening := s.n.dormancy.review(s.n.loop.Since(s.since) > commitWait/2)
 	for _, g := range s.n.all.Members() {
 		if g.state != running || !s.n.serving() {
+			listening = listening || g.state == restarting // which takes a few syncs
 			continue
 		}
 		if g.final.unproven() && g.final.outlived() {
@@ -191,6 +197,10 @@ func (s *stop) tick() {
 		return // a node with no file to write ends in the round in which it drains, and sends nothing
 	}
 	if (telling || listening) && waited <= commitWait || peerLeaving && waited <= leavingPeerWait {
+		return
+	}
+	if !s.restart && s.n.identity.Admitted() && s.n.files.Checking() {
+		s.n.files.HurryChecks() // a file may have been put back while the node was down
 		return
 	}
 	s.drain()
@@ -230,6 +240,12 @@ func (l *leader) hasNews() bool {
 		g.members.any(func(m *member) bool { return (m.lacks(l.last) || g.final.outgoing(m)) && g.final.mayAnswer(m) })
 }
 
+// staysOn reports whether another replica's node answers, and is not stopping. If a majority does, the
+// database goes on, and its file here cannot have more than the writes from before the signal.
+func (f *final) staysOn(m *member) bool {
+	return m.peer != nil && f.answers(m) && !m.peer.Says(wire.FlagLeaving)
+}
+
 // waitedInVain reports whether the stop of a node that began to leave then has not heard all that it
 // should have. Of a peer that was out of reach before, nothing is expected.
 func (f *final) waitedInVain(leftAt time.Duration) bool {
@@ -250,7 +266,7 @@ func (f *final) waitedInVain(leftAt time.Duration) bool {
 		})
 	}
 	leader := g.follower.leader.peer
-	return f.undecided(f.last, f.term) && g.members.quorum(f.answers) ||
+	return f.undecided(f.last, f.term) && g.members.quorum(f.answers) && !g.members.quorum(f.staysOn) ||
 		hasMoreToTell(leader) && inTouch(leader)
 }
 
@@ -290,7 +306,7 @@ func (s *stop) drain() {
 func (s *stop) judgeFiles() {
 	inDoubt, unproven := 0, s.n.dormancy.finish()
 	for _, g := range s.n.all.Members() {
-		if g.state != running {
+		if g.final.unjudged = g.state != running || g.file.Unusable() || g.file.Unpublished(); g.state != running {
 			continue
 		}
 		inDoubt += bit(g.log.Commit() < min(g.final.last, g.log.Last()) || s.n.receiver.Has(g.id))
@@ -306,6 +322,12 @@ func (s *stop) judgeFiles() {
 	}
 }
 
+// namedUnjudged reports whether a file that was not judged has a tenant's name after all.
+func (f *final) namedUnjudged() bool {
+	g := f.g
+	return f.unjudged && !g.config.System() && !g.file.Damaged() && !g.file.Unpublished()
+}
+
 // Unfinished returns an error if a shutdown has left files that it could not bring up to date.
 func (e *Engine) Unfinished() error {
 	if e.stop.restart {
@@ -316,13 +338,17 @@ func (e *Engine) Unfinished() error {
 			ErrFilesBehind)
 	}
 	if n := e.files.Unwritable(); n > 0 && e.stop.drained {
-		return fmt.Errorf("%d of the databases' files are missing or could not be written; "+
-			"the node's log has their latest writes, and the warnings above say why", n)
+		return fmt.Errorf("%w (%d of them are missing, old or could not be written: the node's log has their "+
+			"latest writes, and the warnings above say why)", ErrFilesBehind, n)
+	}
+	if e.files.HasStrays() && e.stop.drained {
+		return fmt.Errorf("%w (some that are out of use could not be deleted, and the warnings above say why)",
+			ErrFilesBehind)
 	}
 	behind := e.stop.behind
 	for _, g := range e.all.Members() {
 		// It is out of use, but whoever finds it there takes it for a replica.
-		behind += bit(g.ended() || g.file.Misleading())
+		behind += bit(g.ended() || g.file.Misleading() || g.final.namedUnjudged())
 	}
 	if behind > 0 && e.stop.drained {
 		return fmt.Errorf("%w (databases: %d)", ErrFilesBehind, behind)

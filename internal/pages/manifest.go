@@ -136,6 +136,20 @@ func openManifest(fsys disk.FS, name string) (*manifest, disk.File, error) {
 	return m, f, nil
 }
 
+// sealedAt reports whether the checksum at an offset is that of all before it.
+func sealedAt(b []byte, at int64) bool { return le.Uint64(b[at:]) == xxh3.Hash(b[:at]) }
+
+// decodeManifestHeader returns a manifest with only its index and version.
+func decodeManifestHeader(b []byte, name string) (*manifest, error) {
+	if isOtherFormat(b[:8]) {
+		return nil, unknown("%s", name)
+	}
+	if !sealedAt(b, manifestHeader-8) {
+		return nil, damaged("the header of %s fails its checksum", name)
+	}
+	return &manifest{index: le.Uint64(b[8:]), version: Version{int64(le.Uint64(b[16:])), le.Uint64(b[24:])}}, nil
+}
+
 func readManifest(f disk.File, name string) (*manifest, error) {
 	size, err := f.Size()
 	if err != nil {
@@ -145,14 +159,10 @@ func readManifest(f disk.File, name string) (*manifest, error) {
 	if err := readPadded(f, b, 0); err != nil {
 		return nil, err
 	}
-	if isOtherFormat(b[:8]) {
-		return nil, unknown("%s", name)
+	m, err := decodeManifestHeader(b, name)
+	if err != nil {
+		return nil, err
 	}
-	sealedAt := func(at int64) bool { return le.Uint64(b[at:]) == xxh3.Hash(b[:at]) }
-	if !sealedAt(manifestHeader - 8) {
-		return nil, damaged("the header of %s fails its checksum", name)
-	}
-	m := &manifest{index: le.Uint64(b[8:]), version: Version{int64(le.Uint64(b[16:])), le.Uint64(b[24:])}}
 	hot := int64(le.Uint64(b[32:]))
 	if uint64(m.version.Size) > maxSize || uint64(hot) > uint64(m.blocks()) {
 		return nil, unknown("%s", name)
@@ -163,7 +173,7 @@ func readManifest(f disk.File, name string) (*manifest, error) {
 			return nil, err
 		}
 	}
-	if !sealedAt(manifestHeader + 5*hot) {
+	if !sealedAt(b, manifestHeader+5*hot) {
 		return nil, damaged("the list of blocks in %s fails its checksum", name)
 	}
 	m.hot, m.ages, m.hashes = make([]uint32, hot), make([]uint8, hot), make([]uint64, m.blocks())

@@ -145,26 +145,40 @@ func (p *Pool) Install(dir, name string, v Version) error {
 	return p.fs.SyncDir(dir)
 }
 
-// Check reports whether the file in dir, named or about to be, and its manifest can be opened.
-func (p *Pool) Check(dir, name string) error {
-	open := func(file string) error {
-		f, err := p.fs.Open(file, disk.Existing)
-		if err != nil {
-			return err
+// Check returns an error unless the file in dir, named or about to be, and its manifest can be opened.
+// It reads only the manifest's header, and reports whether that and the file's size are sure to fit a
+// position that the log has recorded. If they are not, a [Store] can tell.
+func (p *Pool) Check(dir, name string, logged Position) (fits bool, _ error) {
+	exists := func(file string) bool {
+		f, err := p.fs.Open(path.Join(dir, file), disk.Existing)
+		if err == nil {
+			closeFiles(f)
 		}
-		return f.Close()
+		return err == nil
 	}
-	err := open(dataPath(dir, name))
-	if errors.Is(err, fs.ErrNotExist) && (open(path.Join(dir, stagedName)) == nil || open(path.Join(dir, repairName)) == nil) {
-		err = nil
+	size := logged.Version.Size // of a copy that has yet to get its name
+	if data, err := p.fs.Open(dataPath(dir, name), disk.Existing); err == nil {
+		defer closeFiles(data)
+		if size, err = data.Size(); err != nil {
+			return false, err
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) || !exists(stagedName) && !exists(repairName) {
+		return false, err
+	}
+	f, err := p.fs.Open(path.Join(dir, hotName), disk.Scattered)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = p.fs.Open(path.Join(dir, hashesName), disk.Scattered)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	if err = open(path.Join(dir, hotName)); errors.Is(err, fs.ErrNotExist) {
-		err = open(path.Join(dir, hashesName))
+	defer closeFiles(f)
+	header := make([]byte, manifestHeader)
+	if err := readPadded(f, header, 0); err != nil {
+		return false, err
 	}
-	return err
+	m, err := decodeManifestHeader(header, dir)
+	return err == nil && !m.stale(logged) && size >= m.version.Size, nil
 }
 
 // createEmpty opens dir/name.db, which it makes if need be.

@@ -145,9 +145,10 @@ func (a *Aside) purgeOrRetry(id string) {
 	})
 }
 
-// tidy repeats [datadir.Dir.Tidy] until it has worked.
-func (a *Aside) tidy(dirs []string, claims map[string]datadir.Claim) {
+// tidy repeats [datadir.Dir.Tidy] until it has worked, and then calls done.
+func (a *Aside) tidy(dirs []string, claims map[string]datadir.Claim, done func()) {
 	forgetObsolete := func() {
+		defer done()
 		for _, dir := range slices.Sorted(maps.Keys(claims)) {
 			if claims[dir] == datadir.Obsolete {
 				a.log.SetMeta(metaObsolete+dir, nil)
@@ -175,7 +176,7 @@ func (a *Aside) tidy(dirs []string, claims map[string]datadir.Claim) {
 				}
 			}
 			if err != nil {
-				a.housekeeper.retry("clearing away files that are not in use", err, func() { a.tidy(dirs, claims) })
+				a.housekeeper.retry("clearing away files that are not in use", err, func() { a.tidy(dirs, claims, done) })
 			} else {
 				forgetObsolete()
 			}

@@ -1,8 +1,10 @@
 package files
 
-// Nothing opens a quiet replica's file, so one that was removed or made unreadable while the node was
-// down would pass for sound until a client came for it, and the same may have befallen all three.
-// After a start, each is therefore opened once. No byte is read.
+import "github.com/flotilla-db/flotilla/internal/pages"
+
+// Nothing opens a quiet replica's file, so one that was removed, made unreadable or put back while the node
+// was down would pass for sound until a client came for it, and the same may have befallen all three.
+// After a start, each is therefore opened once, and its manifest's header compared with the log.
 
 // checksAtOnce is how many files one job opens. There is one job at a time, and at most one a tick.
 const checksAtOnce = 256
@@ -14,17 +16,25 @@ type checker struct {
 	left    []*File
 	dormant []uint64
 	running bool
+	// hurried says that a stop waits for them.
+	hurried bool
 }
 
 // Checking reports whether some files have not been opened since the start.
 func (s *Scheduler) Checking() bool { return s.checker.unfinished() }
+
+// HurryChecks has the rest opened without a pause.
+func (s *Scheduler) HurryChecks() {
+	s.checker.hurried = true
+	s.checker.next()
+}
 
 func (ch *checker) unfinished() bool {
 	return len(ch.left)+len(ch.dormant) > 0 || ch.running
 }
 
 func (ch *checker) next() {
-	if ch.running || !ch.unfinished() || ch.s.loop.Draining() || ch.s.settling() {
+	if ch.running || !ch.unfinished() || ch.s.loop.Draining() || ch.s.settling() && !ch.hurried {
 		return
 	}
 	ch.s.Dormant.loadSome(&ch.dormant, &ch.left, checksAtOnce)
@@ -32,6 +42,8 @@ func (ch *checker) next() {
 		f         *File
 		g         *generation
 		dir, name string
+		logged    pages.Position
+		fits      bool
 		err       error
 	}
 	var checks []check
@@ -42,7 +54,9 @@ func (ch *checker) next() {
 		case ch.s.loop.Now() < f.retryAt:
 			ch.left = append(ch.left, f)
 		default:
-			checks = append(checks, check{f: f, g: f.generation, dir: f.dir(f.generation), name: f.owner.Config().Name})
+			checks = append(checks, check{
+				f: f, g: f.generation, dir: f.dir(f.generation), name: f.owner.Config().Name, logged: f.logged(),
+			})
 		}
 	}
 	if ch.left = ch.left[n:]; len(ch.left) == 0 {
@@ -53,18 +67,21 @@ func (ch *checker) next() {
 	}
 	ch.running = true
 	ch.s.housekeeper.run(func() error {
-		for i := range checks {
-			checks[i].err = ch.s.pool.Check(checks[i].dir, checks[i].name)
+		for i, c := range checks {
+			checks[i].fits, checks[i].err = ch.s.pool.Check(c.dir, c.name, c.logged)
 		}
 		return nil
 	}, func(error) {
 		ch.running = false
 		for _, c := range checks {
-			if c.f.unloaded && c.err != nil {
+			if c.f.unloaded && !c.fits {
 				ch.left = append(ch.left, c.f)
 			} else if c.f.generation == c.g && c.f.wantsCheck() {
-				ch.checked(c.f, c.err)
+				ch.checked(c.f, c.fits, c.err)
 			}
+		}
+		if ch.hurried {
+			ch.next()
 		}
 	})
 }
@@ -75,12 +92,15 @@ func (f *File) wantsCheck() bool {
 		f.users == 0
 }
 
-func (ch *checker) checked(f *File, err error) {
+func (ch *checker) checked(f *File, fits bool, err error) {
 	defer f.owner.Contain()
-	if err == nil {
+	switch {
+	case fits:
 		f.failures = 0
-		return
+	case err == nil:
+		f.run(retryJob, f.open().Retry, func() { f.failures = 0 })
+	default:
+		f.failed(err)
+		ch.left = append(ch.left, f)
 	}
-	f.failed(err)
-	ch.left = append(ch.left, f)
 }

@@ -76,7 +76,7 @@ func (f *File) failed(err error) {
 		return
 	}
 	f.s.loop.Fail("work on a database's file", err)
-	f.retryAt = f.s.loop.Now() + retryAfter
+	f.retryAt = f.s.retryTime()
 	// Another copy would not fit on a full disk either.
 	if errors.Is(err, syscall.ENOSPC) {
 		f.outOfSpaceAt = cmp.Or(f.outOfSpaceAt, f.s.loop.Now())

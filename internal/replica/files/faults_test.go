@@ -12,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 	"github.com/flotilla-db/flotilla/internal/replica/files"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 func TestFaultyFileComesBackWithAllThatCameMeanwhile(t *testing.T) {
@@ -245,5 +246,27 @@ func TestAStopCountsTheFilesThatItCouldNotWrite(t *testing.T) {
 		if s.shutDown(); s.Files.Unwritable() != want {
 			t.Errorf("with %v: %v", err, s.r.File())
 		}
+	}
+}
+
+// A pass over so many files takes longer than the pause before a job is tried again.
+func TestAStopOnAFullDiskEnds(t *testing.T) {
+	const count = 3000
+	s := newScene(t)
+	var replicas []*filestest.Replica
+	for group := range uint64(count) {
+		replicas = append(replicas, s.Found(group+2, filestest.NewHistory(4096)))
+	}
+	s.Disk.SetFault(func(op disk.Op, path string) error {
+		if op == disk.OpWrite && strings.HasPrefix(path, datadir.Replicas) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for _, r := range replicas {
+		r.Commit(filestest.NewHistory(4096).Write(10))
+	}
+	if s.shutDown(); s.Files.Unwritable() != count {
+		t.Errorf("%d files are unwritten", s.Files.Unwritable())
 	}
 }

@@ -331,12 +331,16 @@ func (f *File) dir(g *generation) string { return datadir.Replica(f.group, f.rep
 
 func (f *File) running() bool { return f.owner.Role() <= Leader }
 
+// logged returns the checkpoint that the log names.
+func (f *File) logged() pages.Position {
+	return pages.Position{Index: f.log.Base(), Version: f.version}
+}
+
 // open returns the file's store. It stays open until the replica has been idle and checkpointed.
 func (f *File) open() *pages.Store {
 	if f.store == nil {
 		f.Publish(func() {})
-		f.store = f.s.pool.Store(f.dir(f.generation), f.owner.Config().Name,
-			pages.Position{Index: f.log.Base(), Version: f.version})
+		f.store = f.s.pool.Store(f.dir(f.generation), f.owner.Config().Name, f.logged())
 		f.store.Expect(f.log.Commit())
 		f.KeepAwake()
 	}
@@ -530,6 +534,7 @@ func (f *File) checkpoint() {
 // wrote takes the outcome of a checkpoint or a fold, after which the file is durable up to an index.
 func (f *File) wrote(index uint64, out pages.Outcome) {
 	f.version, f.failures, f.warmth = out.Version, 0, f.s.Cache.warmthAfterWrite(f)
+	f.s.leftovers.wrote = true
 	if f.setUnfolded(0); !out.Plain {
 		f.setUnfolded(max(out.Hot, 1))
 	}

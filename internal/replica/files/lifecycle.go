@@ -95,7 +95,8 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string, unloaded ...Unloade
 	if err != nil {
 		return err
 	}
-	s.atFirstRun = func() { s.Aside.tidy(others, claims) }
+	s.leftovers.strays++
+	s.atFirstRun = func() { s.Aside.tidy(others, claims, func() { s.leftovers.strays-- }) }
 	copies, err := s.dir.Copies()
 	if err != nil {
 		return err
@@ -226,6 +227,7 @@ func (f *File) closeForGood() {
 func (f *File) discard(g *generation) {
 	s, dir := f.s, f.dir(g)
 	s.log.SetMeta(metaObsolete+dir, []byte{1})
+	s.leftovers.strays++
 	s.log.WhenSynced(func() { g.whenUnused(func() { s.remove(dir) }) })
 }
 
@@ -235,6 +237,7 @@ func (s *Scheduler) remove(dir string) {
 			s.housekeeper.retry("deleting a database's file", err, func() { s.remove(dir) })
 		} else {
 			s.log.SetMeta(metaObsolete+dir, nil)
+			s.leftovers.strays--
 		}
 	})
 }

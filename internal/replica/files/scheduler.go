@@ -153,6 +153,7 @@ type Scheduler struct {
 	// checkpointedAt is when the last one worked, and spareAt when the next may begin that is not yet due.
 	checkpointedAt, spareAt time.Duration
 	replayPace              rate.Pace
+	leftovers               leftovers
 }
 
 // queue has the most pressing candidate last.
@@ -235,16 +236,6 @@ func (s *Scheduler) Idle() int { return len(s.spares) }
 // Unready counts the files that the last survey found yet to be replayed or warmed since the start.
 func (s *Scheduler) Unready() int { return s.unready }
 
-// Unwritable counts the files that a stop has left without committed entries, or not plain.
-func (s *Scheduler) Unwritable() (n int) {
-	for _, f := range s.Dirty() {
-		if f.state < damaged && f.unfolded == 0 && (f.failures > 0 || f.changedSinceBase()) {
-			n++
-		}
-	}
-	return n + s.folder.unfolded.Len()
-}
-
 // CanFreeLog reports whether the node can free some entries by its own work.
 func (s *Scheduler) CanFreeLog() bool {
 	return slices.ContainsFunc(s.Dirty(), (*File).owesCheckpoint)
@@ -286,14 +277,6 @@ func (s *Scheduler) Tick() {
 	s.housekeeper.tick()
 }
 
-// Drain gives every job that has failed a last chance, before the node stops.
-func (s *Scheduler) Drain() {
-	for _, f := range slices.Concat(s.Dirty(), s.folder.unfolded.Members()) {
-		f.retryAt = 0
-	}
-	s.changed = true
-}
-
 // Halt leaves the files as they are, for the next start to replay.
 func (s *Scheduler) Halt() { s.halted = true }
 
@@ -327,7 +310,7 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 	s.spillNext()
 	s.scrubber.next()
 	return s.loop.Draining() && surveyed && candidates+s.working()+s.housekeeper.running == 0 &&
-		s.awaitedSync == 0 && !s.spilling && s.log.Settled()
+		s.awaitedSync == 0 && !s.spilling && s.log.Settled() && !s.tryAgain()
 }
 
 // Wait takes the place of Run while the caller doubts the log for long. The log grows all the same, by

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+)
+
+// stopTruthfully stops a node. If it calls its files complete, they must be.
+func (s *scene) stopTruthfully(n *node) {
+	engine := n.process.engine
+	s.shutDown(n)
+	s.until("the stop", func() bool { return n.process == nil })
+	if engine.Unfinished() == nil {
+		n.inspectFile(s.db, true)
+	}
+}
+
+func TestStopWhileACopyIsInstalledLeavesNoOldFile(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.c.crash(false)
+		s.turnLogOver(s.db)
+		s.c.boot()
+		s.c.diskDelay = 80 * time.Millisecond
+		s.until("a copy", func() bool {
+			return slices.ContainsFunc(s.c.files(s.db.dir()), func(name string) bool {
+				return strings.HasSuffix(name, "/staged") || strings.Contains(name, "/repair")
+			})
+		})
+		before := s.status(s.c).Applied
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.until("its installation", func() bool { return s.status(s.c).Applied > before })
+		s.stopTruthfully(s.c)
+		s.c.diskDelay = 0
+	})
+}
+
+func TestStopBesideAReplacedFileIsNotClean(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.shutDown(s.c)
+		s.awaitStop(s.c)
+		s.turnLogOver(s.db)
+		old := s.c.files(s.db.dir())[0]
+		s.c.failure = &failure{[]disk.Op{disk.OpRemove}, old[:strings.LastIndex(old, "/")], syscall.EACCES}
+		s.c.boot()
+		s.awaitLevel(s.db)
+		s.expectUnfinished(s.c)
+		s.c.boot() // and now it is the start that finds it
+		s.awaitLevel(s.db)
+		s.expectUnfinished(s.c)
+		s.c.failure = nil
+	})
+}
+
+func TestStopBesideAFileThatWasPutBackLeavesNoOldFile(t *testing.T) {
+	for _, life := range []time.Duration{0, 10 * time.Second} {
+		perform(t, func(s *scene) {
+			var old *disk.Mem
+			for range 2 {
+				old = s.c.disk.Clone()
+				if s.c.process == nil {
+					s.c.boot()
+				}
+				s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+				s.awaitLevel(s.db)
+				s.shutDown(s.c)
+				s.awaitStop(s.c)
+			}
+			s.db.rotten[s.c.index] = true
+			s.lose(s.c, s.db)
+			s.exchange(s.c, datadir.Replicas, old)
+			s.c.boot()
+			s.run(life)
+			s.stopTruthfully(s.c)
+		})
+	}
+}
+
+// The others go on, so c's file lacks their later writes however long it waits.
+func TestStopIsCleanThoughAWriteAfterTheSignalIsSlowToCommit(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.awaitSilence()
+		before := s.db.tip
+		s.terminate(s.c)
+		s.link(s.b, s.a).drops, s.link(s.c, s.a).drops = containing("MsgAppResp"), containing("MsgAppResp")
+		last := s.status(s.c).LastIndex
+		s.grow(s.a, s.db, 10)
+		s.until("c to log it", func() bool { return s.status(s.c).LastIndex > last })
+		s.shutDown(s.c)
+		s.awaitExit(s.c)
+		s.check(s.plainFile(s.c) == before, "c's file lacks a write from before the signal")
+		s.link(s.b, s.a).drops, s.link(s.c, s.a).drops = nil, nil
+	})
+}
