@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"syscall"
@@ -18,7 +19,7 @@ const (
 // A Room lends space on the disk, and takes back a negative amount.
 type Room func(bytes int64) bool
 
-// A Scratch is a temporary file without a name. Gigabytes of it leave the kernel no backlog, since it grows at the
+// A Scratch is a [disk.Checked] file without a name. Gigabytes of it leave the kernel no backlog, since it grows at the
 // pace of background work. It belongs to one goroutine at a time, and must be closed.
 type Scratch struct {
 	// Memory is the size up to which it needs no disk.
@@ -126,14 +127,15 @@ func (s *Scratch) create() error {
 	if err != nil {
 		return err
 	}
-	if err = fsys.RemoveAll(name); err == nil {
-		_, err = f.WriteAt(s.small, 0)
+	checked, err := disk.Check(f)
+	if err = errors.Join(err, fsys.RemoveAll(name)); err == nil {
+		_, err = checked.WriteAt(s.small, 0)
 	}
 	if err != nil {
 		closeFiles(f)
 		return err
 	}
-	s.file, s.small = f, nil
+	s.file, s.small = checked, nil
 	return nil
 }
 

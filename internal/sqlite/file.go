@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"runtime/cgo"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 // A Source holds the bytes of a database.
@@ -117,7 +118,7 @@ func goOpenTemp(conn C.uintptr_t) C.uintptr_t {
 	temp := &tempFile{conn: c, most: maxTempBytes}
 	if c.spilling.Spiller != nil { // which has two journals besides
 		temp.TempFile, temp.most = c.spilling.Temp(), maxTempBytes+3*c.spilling.Size()
-	} else if f, err := namelessFile(c.tempDir); err == nil {
+	} else if f, err := disk.NewTemp(c.tempDir); err == nil {
 		temp.TempFile, temp.space = f, c.tempSpace
 	} else {
 		c.tempFailed(err)
@@ -129,17 +130,6 @@ func goOpenTemp(conn C.uintptr_t) C.uintptr_t {
 	}
 	c.temps[handle] = struct{}{}
 	return handle
-}
-
-func namelessFile(dir string) (*os.File, error) {
-	f, err := os.CreateTemp(dir, "sqlite-")
-	if err != nil {
-		return nil, err
-	} else if err := os.Remove(f.Name()); err != nil {
-		f.Close()
-		return nil, err
-	}
-	return f, nil
 }
 
 //export goCloseTemp

@@ -2,8 +2,9 @@ package sqlite
 
 import (
 	"io"
-	"os"
 	"syscall"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 const (
@@ -20,7 +21,7 @@ type overlay struct {
 	dir      string
 	space    *TempSpace
 	inMemory map[int64]*[overlayBlock]byte
-	temp     *os.File
+	temp     *disk.Temp
 	written  map[int64]bool // to temp
 }
 
@@ -94,7 +95,7 @@ func (o *overlay) copyUp(block int64) (err error) {
 		return nil
 	}
 	if o.temp == nil {
-		if o.temp, err = namelessFile(o.dir); err != nil {
+		if o.temp, err = disk.NewTemp(o.dir); err != nil {
 			return err
 		}
 	}
