@@ -85,7 +85,9 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	names := slices.AppendSeq(slices.Collect(maps.Keys(byName)), maps.Keys(known.live))
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if slices.ContainsFunc(byName[name], func(c candidate) bool { return known.deleted[c.Group] }) {
+		if slices.ContainsFunc(byName[name], func(c candidate) bool {
+			return known.deleted[c.Group] || known.rescued[c.Group] && len(known.live[name]) == 0
+		}) {
 			report.Deleted = append(report.Deleted, name)
 		}
 		best, exists := known.settle(name, byName[name])
@@ -108,12 +110,15 @@ func readReports(inputs []Input) (reports []Report, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s is not a finished salvage: %w", input.Name, err)
 		}
+		reports = append(reports, r)
+	}
+	withoutForks(reports)
+	for _, r := range reports {
 		for _, c := range r.Copies {
 			if c.Origin != 0 && c.Kind != Unpublished && c.Kind != Unconfirmed && !c.Presumed {
 				succeeded[c.Origin] = true
 			}
 		}
-		reports = append(reports, r)
 	}
 	for i, r := range reports {
 		reports[i].Copies = slices.DeleteFunc(r.Copies, func(c Copy) bool { return succeeded[c.Group] })
@@ -160,6 +165,8 @@ func choose(all []candidate) candidate {
 		switch {
 		case c.Kind == AsFound && c.Index > best.Index:
 			best.fault(fmt.Errorf("%s has later writes, but no log that fits it", c.file()))
+		case best.Sound() && c.Sound() && best.differs(&c.Copy):
+			return undecided("its copies have different histories, as after a disk was restored:", only(usable, same))
 		case best.Sound() && !c.Sound() && newer(c, best) > 0:
 			best.fault(fmt.Errorf("%s has a later log, but its copy is not sound", c.input.Name))
 		}

@@ -13,6 +13,8 @@ type Listing struct {
 	Deleted []uint64          `json:"deleted,omitempty"`
 	// Abandoned have lost their name with no record of a deletion.
 	Abandoned []uint64 `json:"abandoned,omitempty"`
+	// Rescued have passed their name on to a successor.
+	Rescued []uint64 `json:"rescued,omitempty"`
 }
 
 // listings is all that the salvaged copies of the directory say. A replica that was away does not
@@ -22,24 +24,30 @@ type listings struct {
 	// add a second.
 	live    map[string][]uint64
 	deleted map[uint64]bool
+	rescued map[uint64]bool
 	// doubts are reasons to think that a group has ended, short of proof.
 	doubts map[uint64]error
-	// problems name the shards of which no sound copy was salvaged.
+	// problems name the shards of which too few sound copies were salvaged.
 	problems []string
 }
 
 // readListings goes by the newest state of each shard. Expected are those that the root names.
 func readListings(shards map[uint64][]candidate, expected []uint64) listings {
-	l := listings{live: map[string][]uint64{}, deleted: map[uint64]bool{}, doubts: map[uint64]error{}}
+	l := listings{
+		live: map[string][]uint64{}, deleted: map[uint64]bool{}, rescued: map[uint64]bool{}, doubts: map[uint64]error{},
+	}
 	sound := map[uint64]bool{}
 	for _, shard := range slices.Sorted(maps.Keys(shards)) {
 		best := choose(shards[shard])
-		sound[shard] = best.Sound()
+		sound[shard] = best.Sound() && checkMajority(best, shards[shard]) == nil
 		for name, group := range best.Listing.Live {
 			l.live[name] = append(l.live[name], group)
 		}
 		for _, group := range best.Listing.Deleted {
 			l.deleted[group] = true
+		}
+		for _, group := range best.Listing.Rescued {
+			l.rescued[group] = true
 		}
 		for _, group := range best.Listing.Abandoned {
 			l.doubts[group] = errors.New("the directory says that it was never created, or deleted")
@@ -54,8 +62,8 @@ func readListings(shards map[uint64][]candidate, expected []uint64) listings {
 	}
 	for i, shard := range expected {
 		if !sound[shard] {
-			l.problems = append(l.problems, fmt.Sprintf("part %d of the directory could not be "+
-				"salvaged, so databases may be missing, and deleted ones may have come back", i))
+			l.problems = append(l.problems, fmt.Sprintf("part %d of the directory could not be salvaged from "+
+				"enough nodes, so databases may be missing, and deleted ones may have come back", i))
 		}
 	}
 	return l
@@ -69,6 +77,10 @@ func (l listings) settle(name string, all []candidate) (candidate, bool) {
 		return !l.deleted[c.Group] && c.Kind != Deleted &&
 			(c.Kind != Unpublished || slices.Contains(listed, c.Group))
 	})
+	// What a rescue has left behind is of use only if the name's present database has no copy.
+	if len(listed) == 0 || slices.ContainsFunc(left, func(c candidate) bool { return slices.Contains(listed, c.Group) }) {
+		left = only(left, func(c candidate) bool { return !l.rescued[c.Group] })
+	}
 	// A creation that failed leaves its first file on a node that died, and a retry takes the name.
 	created := slices.Clone(listed)
 	for _, c := range only(left, func(c candidate) bool { return !c.Presumed && c.Kind == Committed }) {
@@ -91,6 +103,9 @@ func (l listings) settle(name string, all []candidate) (candidate, bool) {
 	if slices.ContainsFunc(listed, func(group uint64) bool { return group != best.Group }) {
 		return undecided("the directory gives this name to another database than "+best.file()+
 			"; there are these:", left), true
+	}
+	if best.Sound() {
+		best.fault(checkMajority(best, left))
 	}
 	if best.fault(l.doubts[best.Group]); best.Presumed && len(created) == 0 {
 		best.fault(errors.New("neither the directory nor any copy says that its creation succeeded"))

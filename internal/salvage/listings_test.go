@@ -18,6 +18,8 @@ func TestWhatTheDirectorySaysOfACopy(t *testing.T) {
 		"deleted":                {newest: Listing{Deleted: deleted}, want: "left out"},
 		"replaced":               {newest: Listing{Live: listed(other), Deleted: deleted}, want: "no file"},
 		"replaced, or replacing": {newest: Listing{Live: listed(other)}, want: "no file"},
+		"rescued, and deleted":   {newest: Listing{Rescued: deleted}, want: "left out"},
+		"rescued":                {newest: Listing{Live: listed(other), Rescued: deleted}, want: "no file"},
 		"abandoned":              {newest: Listing{Abandoned: deleted}, want: "unverified"},
 		"a forgotten deletion":   {older: Listing{Deleted: deleted}, want: "unverified"},
 	} {

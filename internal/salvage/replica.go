@@ -21,7 +21,7 @@ import (
 
 // salvage makes the copies of one replica. Its errors are those of the output.
 func (s *salvager) salvage(r replica) ([]Copy, error) {
-	blank := Copy{SetAside: r.setAside, Source: r.dir, Checksum: Unchecked, Integrity: Unchecked}
+	blank := Copy{SetAside: r.setAside, Forked: r.forked, Source: r.dir, Checksum: Unchecked, Integrity: Unchecked}
 	blank.fault(r.doubt)
 	files, err := pages.Find(s.from, r.dir)
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -233,8 +233,9 @@ func (r *replay) build(c *Copy, source string, upTo uint64) error {
 	if err != nil {
 		return err
 	}
-	c.Index, c.Checksum = r.whole, verdict(found == want)
+	c.Index, c.Checksum, c.version = r.whole, verdict(found == want), found
 	c.Term, _ = r.stream.Term(r.whole)
+	c.Membership = r.membership()
 	switch {
 	case found == want && r.base.Damaged && !r.base.Forgone && source != "":
 		// It is not sound, but the log has replaced its bad pages, so it is as good as one that is mended.

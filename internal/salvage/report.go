@@ -53,6 +53,8 @@ type Copy struct {
 	Staged bool `json:"staged,omitempty"`
 	// SetAside is the folder of the node's that held it, unless it was in service.
 	SetAside string `json:"set_aside,omitempty"`
+	// Forked says that it was set aside because its history may differ from its database's.
+	Forked bool `json:"forked,omitempty"`
 	// Source is the replica's directory on the node.
 	Source string `json:"source"`
 	// Group tells a database from an earlier one with its name.
@@ -69,6 +71,8 @@ type Copy struct {
 	// who knows more. Where a second copy stands for the rest of the log, they are Index and Term.
 	LastIndex uint64 `json:"last_index"`
 	LastTerm  uint64 `json:"last_term"`
+	// Membership is zero for a file without a log.
+	Membership Membership `json:"membership,omitzero"`
 	// Size is the database's, in bytes. An empty one has none, whatever its file has.
 	Size int64 `json:"size"`
 	// Checksum says whether the file is what the log, or else the page hashes, say it should be.
@@ -87,7 +91,8 @@ type Copy struct {
 	// Listing is what a part of the directory says.
 	Listing Listing `json:"listing,omitzero"`
 
-	temp string // its file until it has a Path
+	temp    string        // its file until it has a Path
+	version pages.Version // of that, as a replay left it
 }
 
 // Sound reports whether the copy is exactly the database as of its Index.

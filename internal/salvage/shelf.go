@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -96,7 +97,14 @@ func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart
 		return err
 	}
 	defer f.Close() // it is only read
-	return use(io.NewSectionReader(f, 0, rebuilt.Size), settings)
+	checked, err := disk.Check(f)
+	if err != nil {
+		return err
+	}
+	if found, err := pages.Measure(checked); err != nil || found != rebuilt.version {
+		return cmp.Or(err, disk.ErrRot)
+	}
+	return use(io.NewSectionReader(checked, 0, rebuilt.Size), settings)
 }
 
 // lastAllowed returns the last entry that a group cannot have overwritten before the latest of some terms.

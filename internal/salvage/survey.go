@@ -19,6 +19,7 @@ import (
 // A replica is what there is to salvage of one: a directory, a stream, or both.
 type replica struct {
 	setAside string
+	forked   bool
 	dir      string
 	stream   *raftlog.Stream // nil if no log names the directory
 	base     datadir.Base
@@ -81,7 +82,23 @@ func surveyOf(from disk.FS) (*survey, error) {
 		r := replica{setAside: unnamed[dir], dir: dir, doubt: errUnnamed}
 		s.replicas = append(s.replicas, r)
 	}
+	s.markForks(roots[1:])
 	return s, nil
+}
+
+// markForks reads why some sets were set aside.
+func (s *survey) markForks(sets []string) {
+	forked := map[string]bool{}
+	for _, set := range sets {
+		_, reason, err := datadir.ReadReason(s.fs, set)
+		if err != nil {
+			s.problems = append(s.problems, err.Error())
+		}
+		forked[set] = datadir.IsForked(reason)
+	}
+	for i := range s.replicas {
+		s.replicas[i].forked = forked[s.replicas[i].setAside]
+	}
 }
 
 // locate returns where a replica's file is: beside its log, or else in the first of some other roots.

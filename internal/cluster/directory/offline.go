@@ -17,6 +17,8 @@ type Listing struct {
 	Deleted []uint64
 	// Abandoned are groups that lost their name without one, as when a creation fails.
 	Abandoned []uint64
+	// Rescued are those in whose place a rescue has put another.
+	Rescued []uint64
 }
 
 // ReadListing reads a copy of a shard.
@@ -32,6 +34,7 @@ func ReadListing(shard *sqlite.Conn) (Listing, error) {
 	}
 	err = errors.Join(err,
 		shard.Query(`SELECT id FROM deletions WHERE mark != '`+Rescued+`'`, nil, collect(&l.Deleted)),
+		shard.Query(`SELECT id FROM deletions WHERE mark = '`+Rescued+`'`, nil, collect(&l.Rescued)),
 		shard.Query(`SELECT id FROM databases WHERE state = 0 AND id NOT IN (SELECT id FROM deletions)
 			AND `+owned, nil, collect(&l.Abandoned)))
 	return l, err

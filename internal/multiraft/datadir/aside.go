@@ -62,7 +62,21 @@ func (c *Copy) KnownTo(config *membership.Config) bool {
 }
 
 // Forked reports whether the copy may have acknowledged writes that its group has gone on without.
-func (c *Copy) Forked() bool { return strings.HasPrefix(c.Reason, Forked) }
+func (c *Copy) Forked() bool { return IsForked(c.Reason) }
+
+// IsForked is [Copy.Forked] for a reason.
+func IsForked(reason string) bool { return strings.HasPrefix(reason, Forked) }
+
+// ReadReason returns when and why the copies in a set's directory were set aside, if that is recorded.
+func ReadReason(fsys disk.FS, dir string) (since time.Time, reason string, _ error) {
+	text, err := disk.ReadFile(fsys, path.Join(dir, Reason))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return since, "", err
+	}
+	when, reason, _ := strings.Cut(strings.TrimSpace(string(text)), "\n")
+	since, _ = time.Parse(time.RFC3339, when)
+	return since, reason, nil
+}
 
 func setDir(set int) string { return path.Join(SetAside, strconv.Itoa(set)) }
 
@@ -430,12 +444,10 @@ func (d *Dir) copiesIn(set int) (copies []Copy, err error) {
 	if err != nil || len(names) == 0 {
 		return nil, err
 	}
-	text, err := disk.ReadFile(d.fs, path.Join(setDir(set), Reason))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	since, reason, err := ReadReason(d.fs, setDir(set))
+	if err != nil {
 		return nil, err // it may say that they must be kept
 	}
-	when, reason, _ := strings.Cut(strings.TrimSpace(string(text)), "\n")
-	since, _ := time.Parse(time.RFC3339, when)
 	_, logSize := d.measure(path.Join(setDir(set), Log))
 	for _, name := range names {
 		c := Copy{
