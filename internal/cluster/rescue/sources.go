@@ -45,7 +45,11 @@ type Shelf interface {
 type source struct {
 	proof.Copy
 	ID string // among the set-aside copies of its node; empty while it is in service
+	// Forked says that it is of a history which its group has given up, or may have.
+	Forked bool `json:",omitempty"`
 }
+
+func (s source) unusable() bool { return s.Damaged || s.Config.Deleted }
 
 // gathering asks a node for the set-aside copies of some groups, or of the tenants whose hashes lie in
 // [From, To), as far as those have not been found unwanted.
@@ -85,7 +89,7 @@ func (op *Operator) gatherHere(ctx context.Context, q gathering) (sources []sour
 	}
 	for _, c := range op.Host.SetAsideCopies() {
 		hash := topology.Hash(c.Name)
-		inSpan := q.From <= hash && hash < q.To && topology.ValidName(c.Name) && !janitor.Unwanted(c.Reason)
+		inSpan := q.From <= hash && hash < q.To && topology.ValidName(c.Name) && !janitor.Unwanted(c.Reason) && !c.Forked()
 		if !inSpan && !slices.Contains(q.Groups, c.Group) {
 			continue
 		}
@@ -93,7 +97,7 @@ func (op *Operator) gatherHere(ctx context.Context, q gathering) (sources []sour
 		if err != nil {
 			return nil, err
 		}
-		sources = append(sources, source{proof.Copy{Node: op.Self.Name, Status: s}, c.ID})
+		sources = append(sources, source{proof.Copy{Node: op.Self.Name, Status: s}, c.ID, c.Forked()})
 	}
 	// A host that has stopped shows no copies, which must not pass for having none.
 	return sources, op.Host.Err()
@@ -122,15 +126,27 @@ func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]sou
 	slices.SortFunc(sources, func(a, b source) int {
 		return cmp.Or(proof.Further(b.Copy, a.Copy), cmp.Compare(a.Node, b.Node))
 	})
+	// The terms of two histories cannot be compared, and what happened in one that was given up binds nobody.
+	forked := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return !s.Forked || s.unusable() })
+	sources = slices.DeleteFunc(sources, func(s source) bool { return s.Forked })
 	for _, s := range sources {
 		if s.Config.Deleted && !proof.Outlived(proof.Rank(&sources[0].Config), s.Config.Rescue.Count) {
 			_, err := r.janitor.Bury(ctx, p.name, p.Route, &s.Config, "")
 			return nil, cmp.Or(systemsql.Harmless(err), outcome.NoDatabase(p.name))
 		}
 	}
-	sound := slices.DeleteFunc(sources, func(s source) bool { return s.Damaged || s.Config.Deleted })
+	sound := slices.DeleteFunc(sources, source.unusable)
+	if len(sound) == 0 && r.from != "" {
+		sound = forked
+	}
 	if len(sound) == 0 {
-		return nil, r.noSource(p)
+		err := r.noSource(p)
+		if err != nil && len(forked) > 0 {
+			err = fmt.Errorf("%w: all that is left of %q is a copy on %s, of a history that was given up; it lacks "+
+				"every write since. To go on from it, run 'flotilla db rescue %[2]s --node %[3]s --accept-data-loss'",
+				outcome.ErrRefused, p.name, forked[0].Node)
+		}
+		return nil, err
 	}
 	best := sound[0].Node
 	sound = slices.DeleteFunc(sound, func(s source) bool { return r.from != "" && s.Node != r.from })
