@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
 func runCommand(t *testing.T, args ...string) (code int, output string) {
@@ -142,16 +143,16 @@ func TestMigrationsAreOrderedByNumber(t *testing.T) {
 	for _, name := range []string{"10_c.sql", "9_b.sql", "000_a.sql", "README"} {
 		add(name)
 	}
-	files, err := readMigrations(dir)
+	folder, err := migrate.ReadDir(dir)
 	var names []string
-	for _, file := range files {
+	for _, file := range folder.Files {
 		names = append(names, file.Name)
 	}
 	if err != nil || !slices.Equal(names, []string{"000_a", "9_b", "10_c"}) {
 		t.Errorf("got %v, %v", names, err)
 	}
 	add("09_again.sql")
-	if _, err := readMigrations(dir); err == nil {
+	if _, err := migrate.ReadDir(dir); err == nil {
 		t.Error("two files with one number were accepted")
 	}
 }

@@ -119,10 +119,12 @@ func refuseEmpty(cmd *cobra.Command, flag string) error {
 }
 
 func (m *migrator) run(ctx context.Context, args []string) (err error) {
+	var folder migrate.Folder
 	if len(args) == 1 {
-		if m.files, err = readMigrations(args[0]); err != nil {
+		if folder, err = migrate.ReadDir(args[0]); err != nil {
 			return err
 		}
+		m.files = folder.Files
 	}
 	switch {
 	case m.withdraw != "":
@@ -147,7 +149,7 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	if len(m.files) == 0 && !m.retry && !m.resume && len(m.skip) == 0 {
 		return m.reportAll(ctx, l)
 	}
-	plan, err := l.Plan(m.files)
+	plan, err := folder.Plan(l)
 	if err == nil && m.appliedThrough != "" {
 		m.past, err = migrate.Through(l.Marks(m.files), m.appliedThrough)
 	}
@@ -172,10 +174,6 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	}
 	m.noteStrays(l, now)
 	return m.reportAll(ctx, now)
-}
-
-func readMigrations(dir string) ([]migrate.Migration, error) {
-	return migrate.ReadDir(dir)
 }
 
 func (m *migrator) runWithdraw(ctx context.Context) error {

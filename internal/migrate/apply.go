@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -27,17 +29,7 @@ const (
 	takeLock    = `BEGIN IMMEDIATE`
 	readLedger  = `SELECT name, checksum FROM libsql_flotilla_migrations`
 
-	// checkForeignKeys turns any violation into an error, which is what stops a list of steps.
-	checkForeignKeys = `UPDATE libsql_flotilla_migrations SET checksum = NULL
-		WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check)`
-	// A file that did not ask for them to be off answers only for the violations that it adds, as
-	// it would with them on. Meanwhile its row in the ledger keeps the count.
-	countViolations = `UPDATE libsql_flotilla_migrations
-		SET applied_at = (SELECT count(*) FROM pragma_foreign_key_check) WHERE name = ?`
-	checkViolations = `UPDATE libsql_flotilla_migrations SET applied_at = datetime('now'), checksum =
-		iif((SELECT count(*) FROM pragma_foreign_key_check) > applied_at + 0, NULL, checksum)
-		WHERE name = ?`
-	// checkDeferred is checkForeignKeys for what only a COMMIT would find.
+	// checkDeferred turns into an error what only a COMMIT would find.
 	checkDeferred = `UPDATE libsql_flotilla_migrations SET checksum = NULL
 		WHERE libsql_flotilla_deferred_violations()`
 	foreignKeysBroken = "libsql_flotilla_migrations.checksum"
@@ -109,35 +101,32 @@ func (m *Migrator) ledger(ctx context.Context, db directory.Entry, before ...hra
 }
 
 // transaction returns the steps, all but the COMMIT, that apply as many of scripts as can share a
-// setting of foreign keys. That is at least one.
+// setting of foreign keys under the earlier rules. That is at least one.
 func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 	setting := eitherWay
 	steps = []hrana.Statement{hrana.SQL(takeLock), hrana.SQL(createLedger)}
 	for _, s := range scripts {
-		together, possible := setting.and(s.foreignKeys)
+		together, possible := setting.and(s.earlier.foreignKeys)
 		if !possible {
 			break
 		}
 		if setting, covered = together, covered+1; covered > 1 {
-			steps = append(steps, hrana.SQL("PRAGMA defer_foreign_keys = OFF")) // as a commit would
+			// As a commit would.
+			steps = append(steps, hrana.SQL(checkDeferred), hrana.SQL("PRAGMA defer_foreign_keys = OFF"))
 		}
 		steps = append(steps, hrana.SQL(writeLedger, s.name, s.checksum))
-		if s.foreignKeys == keysOff && !s.saysOff {
-			steps = append(steps, hrana.SQL(countViolations, s.name))
+		body, check := s.earlier.steps(s.name)
+		if len(s.body.Steps) > 0 {
+			text, _ := json.Marshal(s.body)
+			body = append(body, hrana.SQL(sqlite.RunMigration, string(text)))
 		}
-		for _, statement := range s.statements {
-			steps = append(steps, hrana.Statement{SQL: statement, NoRows: true})
-		}
+		steps = append(steps, body...)
 		if s.hasPragma { // what a file has set ends with it, also in a dry run
 			for _, name := range sqlite.SwitchNames {
 				steps = append(steps, hrana.SQL("PRAGMA "+name+" = OFF"))
 			}
 		}
-		if s.foreignKeys == keysOff && s.saysOff {
-			steps = append(steps, hrana.SQL(checkForeignKeys))
-		} else if s.foreignKeys == keysOff {
-			steps = append(steps, hrana.SQL(checkViolations, s.name))
-		}
+		steps = append(steps, check...)
 	}
 	switch setting {
 	case keysOff:
@@ -283,25 +272,46 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 	if err == nil && ledger == nil {
 		ledger, err = m.supposedLedger(ctx, db, r.Applied)
 	}
+	c, unread := m.recentFor(ctx, r.Database)
+	if unread != nil {
+		return outcome, unread
+	}
 	var pending []script
 	for _, migration := range r.Migrations {
-		switch s := migration.stored(); {
-		case ledger[s.name] == "" && s.invalid != nil:
-			return outcome, migration.Check()
-		case ledger[s.name] == "":
-			s.statements = append(s.statements, checkDeferred)
+		if had := ledger[migration.Name]; had == "" {
+			s, err := m.meaning(c, migration)
+			if err != nil {
+				return outcome, err
+			}
 			pending, outcome.Pending = append(pending, s), append(outcome.Pending, s.name)
-		case !s.is(ledger[s.name]):
+		} else if !slices.Contains(migration.spellings(), had) {
 			err = errOtherSQL
 		}
 	}
 	if err == nil && len(pending) > 0 {
 		steps, covered := transaction(pending...)
 		outcome.Untried = outcome.Pending[covered:]
-		_, err = m.exec(ctx, db, append(steps, hrana.SQL("ROLLBACK"))...)
+		_, err = m.exec(ctx, db, append(steps, hrana.SQL(checkDeferred), hrana.SQL("ROLLBACK"))...)
 	}
 	if r, refused := err.(refusal); refused {
 		outcome.Error, err = string(r), nil
 	}
 	return outcome, err
+}
+
+// recentFor is readingFor, unless there is a recent reading.
+func (m *Migrator) recentFor(ctx context.Context, database string) (*catalog, error) {
+	if c := m.shared.recent(); c != nil {
+		return c, nil
+	}
+	return m.readingFor(ctx, database)
+}
+
+// meaning returns the script that the cluster has for a file, or would make of it now.
+func (m *Migrator) meaning(c *catalog, file Migration) (script, error) {
+	if i := c.index(file.Name); i >= 0 && c.history[i].is(file.checksum()) {
+		return c.history[i].script, c.history[i].check()
+	}
+	text, err := file.accept(m.cluster.Allows(format.Third))
+	return stored(file.Name, text), err
 }

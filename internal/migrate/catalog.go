@@ -13,6 +13,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -144,7 +145,7 @@ func (cs *catalogStore) read(ctx context.Context) (*catalog, error) {
 func (cs *catalogStore) fetchScripts(ctx context.Context, from transact, ids []int64) error {
 	rows, err := readScripts(ctx, from, ids)
 	for _, row := range rows {
-		cs.scripts.Store(row[0].Int, Migration{row[1].Text(), row[2].Text()}.stored())
+		cs.scripts.Store(row[0].Int, stored(row[1].Text(), row[2].Text()))
 	}
 	return err
 }
@@ -211,7 +212,8 @@ func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) err
 	if i := c.index(s.Name); i >= 0 && c.history[i].is(s.checksum()) {
 		return m.chooseMore(ctx, c.history[i], only)
 	}
-	if err := s.Check(); err != nil {
+	text, err := s.accept(m.cluster.Allows(format.Third))
+	if err != nil {
 		return err
 	}
 	if next := len(c.released()); next < len(c.history) && m.settle(ctx, c, c.history[next]) {
@@ -255,10 +257,10 @@ func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) err
 		hrana.SQL(`INSERT INTO migrations (id, name, stage, sql) SELECT
 			max(?3, (SELECT coalesce(max(seq), 0) FROM sqlite_sequence)) + ?6, ?2, ?4, ?5
 			WHERE `+unchanged,
-			kept.lastID(), s.Name, floor, string(first), s.SQL, 1+rand.Int64N(maxIDStep)),
+			kept.lastID(), s.Name, floor, string(first), text, 1+rand.Int64N(maxIDStep)),
 	}
 	if only != nil { // if this changes a row, the migration is there
-		steps = append(steps, choosing(s.Migration, only))
+		steps = append(steps, choosing(Migration{s.Name, text}, only))
 	}
 	inserted, err := m.store.change(ctx, steps...)
 	if err == nil && !inserted {

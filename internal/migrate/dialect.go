@@ -4,11 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"sort"
 	"strings"
 )
 
 // Other tools steer a file by comments, which SQLite would pass over. Like those tools, this file
-// reads them line by line, and so also inside a string. It takes more spellings than they do,
+// reads them line by line; marks.go sees to those inside strings. It takes more spellings than they do,
 // since one that it missed would run an undo half. See journal/decisions/migration-tools.md.
 
 // A marker is a comment that means something to a tool.
@@ -54,6 +55,13 @@ const drizzleCustom = "-- Custom SQL migration file, put you"
 type section struct {
 	sql       string
 	outermost bool // the tool begins no transaction around it
+	firstLine int
+	starts    []int // where in sql each line of the file starts, from firstLine on
+}
+
+// lineAt returns the line of the file that a byte of the section is from.
+func (s section) lineAt(offset int) int {
+	return s.firstLine + sort.SearchInts(s.starts, offset+1) - 1
 }
 
 // An upward is the part of a file that its tool would run on the way up.
@@ -85,7 +93,9 @@ type lineReader struct {
 	upward
 	half          marker // upMarker, downMarker, or noMarker ahead of both
 	text          strings.Builder
-	outermost     bool // of the current section
+	firstLine     int   // of text
+	starts        []int // as in a section
+	outermost     bool  // of the current section
 	noTransaction bool
 	dropsReturns  bool // the tool reads CRLF as LF
 	expands       bool
@@ -95,10 +105,11 @@ type lineReader struct {
 
 // readUpward leaves out a file's undo halves.
 func readUpward(sql string) (upward, error) {
-	var r lineReader
+	r := lineReader{firstLine: 1}
 	number := 0
 	for line := range strings.Lines(strings.TrimPrefix(sql, byteOrderMark)) {
 		number++
+		r.starts = append(r.starts, r.text.Len())
 		if err := r.read(line, number); err != nil {
 			return upward{}, fmt.Errorf("line %d: %w", number, err)
 		}
@@ -133,6 +144,7 @@ func (r *lineReader) read(line string, number int) error {
 			r.endSection()
 		}
 		r.text.Reset()
+		r.firstLine, r.starts = number+1, nil
 		r.half, r.outermost = m, outsideOne.MatchString(line)
 		r.dropsReturns = !dbmateMarker.MatchString(strings.TrimSpace(line))
 	case endMarker:
@@ -172,7 +184,7 @@ func (r *lineReader) readSQL(line string, number int) {
 
 func (r *lineReader) endSection() {
 	if r.half != downMarker {
-		r.sections = append(r.sections, section{r.text.String(), r.outermost})
+		r.sections = append(r.sections, section{r.text.String(), r.outermost, r.firstLine, r.starts})
 	}
 }
 

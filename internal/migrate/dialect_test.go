@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,17 +20,17 @@ func asSaved(sql string) []string {
 func TestOnlyTheUpwardHalfRuns(t *testing.T) {
 	const up, down = "SELECT 'up';\n", "SELECT 'down';\n"
 	for sql, want := range map[string]string{
-		"-- +goose Up\n" + up + "-- +goose Down\n" + down:                     "up",
-		"-- a note\n\n--+goose UP \n" + up + "--\t+goose   down\t\n" + down:   "up",
-		"---- +GOOSE Up\n" + up + "  --+gooseDown --\n" + down:                "up",
-		"-- +migrate Down\n" + down + "-- +migrate Up notransaction\n" + up:   "up",
-		"-- migrate:up transaction:false\n" + up + "--migrate:down\n" + down:  "up",
-		"-- migrate:up\nSELECT 'up' -- no end\n-- Migrate:Down x:y\n" + down:  "up",
-		strings.Repeat("-- migrate:up\n"+up+"-- migrate:down\n"+down, 2):      "up up",
-		"-- +goose Up\n-- +goose Down\nBEGIN; VACUUM; SELECT 'never closed\n": "1",
-		"SELECT 'up'--> statement-breakpoint\n" + up:                          "up up",
-		"-- + migrate the rows\n-- down we go\n" + up + "-- Down\n-- " + down: "up",
-		prismaEmpty: "1",
+		"-- +goose Up\n" + up + "-- +goose Down\n" + down:                         "up",
+		"-- a note\n\n--+goose UP \n" + up + "--\t+goose   down\t\n" + down:       "up",
+		"---- +GOOSE Up\n" + up + "  --+gooseDown --\n" + down:                    "up",
+		"-- +migrate Down\n" + down + "-- +migrate Up notransaction\n" + up:       "up",
+		"-- migrate:up transaction:false\n" + up + "--migrate:down\n" + down:      "up",
+		"-- migrate:up\nSELECT 'up' -- no end\n-- Migrate:Down x:y\n" + down:      "up",
+		strings.Repeat("-- migrate:up\n"+up+"-- migrate:down\n"+down, 2):          "up up",
+		"-- +goose Up\n-- +goose Down\nBEGIN; VACUUM; SELECT 'never closed\n":     "",
+		"SELECT 'up'--> statement-breakpoint\n" + up:                              "up up",
+		"-- + migrate the rows\n-- and down we go\n" + up + "-- Down\n-- " + down: "up",
+		prismaEmpty: "",
 
 		"SELECT 'a';--> statement-breakpoint SELECT 'b'; --> statement-breakpoint " + up: "a b up",
 		"-- migrate:up\n" + up + "-- migrate:down;\n" + down:                             "is not -- migrate:down",
@@ -51,13 +52,14 @@ func TestOnlyTheUpwardHalfRuns(t *testing.T) {
 		"-- Up\n" + up + "-- Down\n" + down:                              "line 3 looks like",
 		up + "-- //@UNDO\n" + down:                                       "line 2 looks like",
 		up + "---- create above / drop below ----\n" + down:              "line 2 looks like",
-		"-- +goose Up\nSELECT 'a\n-- +goose Down\n';\n" + down + "-- \n": "inside a quote",
+		"-- +goose Up\nSELECT 'a\n-- +goose Down\n';\n" + down + "-- \n": "line 3: its tool would take",
 	} {
 		for _, sql := range asSaved(sql) {
-			s, err := Migration{"m", sql}.parse()
+			s := Migration{"m", sql}.read(parse)
+			err := s.check()
 			var ran []string
-			for _, statement := range s.statements {
-				ran = append(ran, strings.Trim(strings.Fields(statement)[1], "';"))
+			for _, step := range s.body.Steps {
+				ran = append(ran, strings.Trim(strings.Fields(step.SQL + " -")[1], "';"))
 			}
 			if err != nil && (len(want) < 6 || !strings.Contains(err.Error(), want)) ||
 				err == nil && strings.Join(ran, " ") != want {
@@ -84,7 +86,7 @@ func (f *fleet) script(database, sql string) {
 	must(f.Exec(f.t.Context(), must(f.find(f.t.Context(), database)), steps...))
 }
 
-func TestNoMigrationThatRebuildsReachesTheChildren(t *testing.T) {
+func TestTheEarlierRulesKeepARebuildFromTheChildren(t *testing.T) {
 	const on, off = "PRAGMA foreign_keys=ON;\n", "PRAGMA foreign_keys=OFF;\n"
 	rebuild := func(table, as string) string {
 		return fmt.Sprintf("CREATE TABLE %[2]s (k INTEGER PRIMARY KEY CHECK (k > 0));\n"+
@@ -133,6 +135,7 @@ func TestNoMigrationThatRebuildsReachesTheChildren(t *testing.T) {
 		strings.Replace(b, "FROM b", "FROM b WHERE 0", 1): false,
 	} {
 		f := startFleet(t)
+		f.old = true
 		f.create("acme", "CREATE TABLE none (n)")
 		f.script("acme", `CREATE TABLE a (id INTEGER PRIMARY KEY); CREATE TABLE b (id INTEGER PRIMARY KEY);
 			CREATE TABLE child (a REFERENCES a ON DELETE CASCADE, b REFERENCES b ON DELETE SET NULL);
@@ -191,7 +194,13 @@ func TestAnAppliedFileThatIsNowRefusedStopsNoLaterOne(t *testing.T) {
 }
 
 func TestDirectoriesOfOtherTools(t *testing.T) {
-	const journal = `meta/_journal.json={"entries":[{"tag":"0001_b"},{"tag":"0000_a"}]}`
+	listing := func(tags ...string) string {
+		for i, tag := range tags {
+			tags[i] = `{"tag":"` + tag + `"}`
+		}
+		return `meta/_journal.json={"entries":[` + strings.Join(tags, ",") + `]}`
+	}
+	journal := listing("0001_b", "0000_a")
 	for files, want := range map[string]string{
 		"0_init/migration.sql 20270108_b/migration.sql migration_lock.toml": "0_init 20270108_b",
 		"2_b.up.sql 2_b.down.sql 10_c.up.sql 10_c.down.sql":                 "2_b.up 10_c.up",
@@ -199,26 +208,54 @@ func TestDirectoriesOfOtherTools(t *testing.T) {
 		"V1__a.sql V1.10__c.sql V1_2__b.sql U1__a.sql V2.sql":               "V1__a V1_2__b V1.10__c V2",
 		"1_scale_down.sql 1_scale_down_test.go embed.go":                    "1_scale_down",
 
-		"1_a.sql 2_b.DOWN.sql":                             "undoes a migration",
-		"V1__a.sql R__views.sql":                           "after each change",
-		"1_a.sql 2_b.go":                                   "is a program",
-		"20270108_knex.js":                                 "is a program",
-		"1_a.sql 2_b/up.sql":                               "left out",
-		"init/migration.sql 1_a/migration.sql":             "needs a number",
-		"2_b/migration.sql 10_c/migration.sql":             "10_c before 2_b",
-		"2_b.sql=--migrate:up 10_c.sql=--migrate:up":       "10_c before 2_b",
-		"0000_a.sql 0001_b.sql " + journal:                 "0001_b before 0000_a",
-		"0001_a.sql 0001_b.sql meta/0001_snapshot.json={}": "same number",
+		"1_a.sql 2_b.DOWN.sql":                       "undoes a migration",
+		"V1__a.sql R__views.sql":                     "after each change",
+		"1_a.sql 2_b.go":                             "is a program",
+		"20270108_knex.js":                           "is a program",
+		"1_a.sql 2_b/up.sql":                         "left out",
+		"init/migration.sql 1_a/migration.sql":       "needs a number",
+		"2_b/migration.sql 10_c/migration.sql":       "10_c before 2_b",
+		"2_b.sql=--migrate:up 10_c.sql=--migrate:up": "10_c before 2_b",
+		"0000_a.sql 0001_b.sql " + journal:           "0001_b before 0000_a",
+		"0001_a.sql 0001_b.sql":                      "same number",
+
+		"1_a/migration.sql 1_a/down.sql 1_a/seed.ts .git/x.sql docs/a.md": "1_a",
+		"1_a.sql 1_a.sql~ 1_a.md README.txt":                              "1_a",
+		"1_a.sql=--+goose·Up old/2_b.sql":                                 "1_a",
+		"V1__a.sql V1__a.sql.conf=executeInTransaction=false":             "V1__a",
+		"0000_a.sql schema.ts " + listing("0000_a", "0009_withdrawn"):     "0000_a",
+
+		"0000_a.sql 0001_b.sql " + listing("0000_a"):                           "does not list 0001_b",
+		"0000_a.sql " + listing():                                              "does not list 0000_a",
+		"0001_b.sql " + listing("0000_a", "0001_b"):                            "lists 0000_a, which is not",
+		"0000_a.sql meta/0000_snapshot.json":                                   "_journal.json is missing",
+		"0000_a.sql=PRAGMA·foreign_keys=ON;DELETE·FROM·a " + listing("0000_a"): "Drizzle would ignore",
+		"V1__a.sql release/two/V2__b.sql":                                      "V2__b.sql would be left out",
+		"V1__a.sql release/V2__b.sh":                                           "V2__b.sh would be left out",
+		"V1__a.sql V2__b.sh":                                                   "V2__b.sh would be left out",
+		"V1__a.sql V2.py":                                                      "V2.py would be left out",
+		"V1__a.sql afterMigrate.sh":                                            "would be left out",
+		"1_a.sql 2_b.ts":                                                       "2_b.ts would be left out",
+		"1_a.sql 2_b.sql.txt":                                                  "would be left out",
+		"1_a/migration.sql 1_a/more.sql":                                       "more.sql would be left out",
+		"V1__a.sql V1__a.sql.conf=shouldExecute=false":                         "does not follow",
+		"V1__a.sql=SELECT·'${currency}'":                                       "line 1: Flyway would fill in ${currency}",
+		"V1__a.sql 2027_reset.sql":                                             "no tool would run both",
+		"1_a.up.sql 2_b.sql":                                                   "no tool would run both",
+		"1_a/migration.sql 2_b.sql":                                            "no tool would run both",
 	} {
 		dir := t.TempDir()
 		for file := range strings.FieldsSeq(files) {
 			name, text, _ := strings.Cut(file, "=")
 			must(0, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o700))
-			must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+			must(0, os.WriteFile(filepath.Join(dir, name), []byte(cmp.Or(strings.ReplaceAll(text, "·", " "), "SELECT 1")), 0o600))
 		}
 		read, err := ReadDir(dir)
+		if err == nil {
+			_, err = read.Plan(Listing{Withdrawn: []string{"0009_withdrawn"}})
+		}
 		var names []string
-		for _, m := range read {
+		for _, m := range read.Files {
 			names = append(names, m.Name)
 		}
 		if err == nil && strings.Join(names, " ") != want ||
@@ -230,11 +267,62 @@ func TestDirectoriesOfOtherTools(t *testing.T) {
 
 func TestWatchingADeleteLeavesNoTrace(t *testing.T) {
 	f := startFleet(t)
+	f.old = true
 	f.create("acme", "CREATE TABLE t AS VALUES (1), (2), (3)")
 	must(0, f.submit("1", "CREATE TABLE x AS SELECT * FROM t; DELETE FROM t; INSERT INTO t VALUES (changes())"))
 	f.work()
 	const both = "SELECT column1 || ' ' || length(applied_at) FROM t, libsql_flotilla_migrations"
 	if got := f.query("acme", both); got != "3 19" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAnUnknownMarkOfAnUndoHalfIsRefused(t *testing.T) {
+	for _, top := range []string{"-- Up", "-- +goose Up", "-- migrate:up"} {
+		for comment, refused := range map[string]bool{
+			"-- Down:": true, "-- ==== DOWN ====": true, "-- +micrate Down": true, "-- down.sql --": true,
+			"-- migrate down": true, "-- Rollback": true, "/* Down */": true, "-- goose Down": true, "-- Down": true,
+			"-- @migrateDown": true, "--;; downgrade": true, "-- Revert: drops the table that was made before": true,
+			"-- SQL in this section is executed when the migration is rolled back.": true,
+
+			"-- amounts are rounded down to the nearest cent": false, "-- markdown and downloads": false,
+			"-- DropTable": false,
+		} {
+			for _, sql := range asSaved(top + "\nCREATE TABLE t (\n-- round down\nn);\n" + comment + "\nDROP TABLE t") {
+				if err := (Migration{"m", sql}).Check(); (err != nil) != refused || refused && !strings.Contains(err.Error(), "line 5") {
+					t.Errorf("%q: %v", sql, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAMarkInsideAStringIsText(t *testing.T) {
+	f := startFleet(t)
+	f.create("acme", "SELECT 1")
+	for i, mark := range []string{"-- +goose StatementBegin", "-- +migrate StatementEnd", "one; --> statement-breakpoint", "-- +goose Down"} {
+		text := "first\n" + mark + "\nlast"
+		m := Migration{fmt.Sprint("t", i), fmt.Sprintf("CREATE TABLE t%d AS SELECT '%s';\n", i, text)}
+		must(0, f.submit(m.Name, m.SQL))
+		if f.work(); f.query("acme", "SELECT * FROM "+m.Name) != text {
+			t.Errorf("%q was changed", text)
+		}
+		if _, err := m.accept(false); err == nil {
+			t.Errorf("%q was left to the earlier rules", text)
+		}
+		if err := f.submit("marked", "-- +goose Up\n"+m.SQL); err == nil || !strings.Contains(err.Error(), "line 3") {
+			t.Errorf("%q in a file of goose's: %v", text, err)
+		}
+	}
+}
+
+func TestARenamedFileDoesNotRunAgain(t *testing.T) {
+	old, renamed := Migration{"1", insert}, Migration{"20270101", insert}
+	l := Listing{Migrations: []Status{{Name: old.Name, Checksum: old.checksum(), Done: 1}}}
+	if plan, err := l.Plan([]Migration{renamed}); err == nil {
+		t.Error(plan)
+	}
+	if plan, err := l.Plan([]Migration{old, renamed}); len(plan) != 1 {
+		t.Error(err)
 	}
 }

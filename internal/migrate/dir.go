@@ -1,15 +1,19 @@
 package migrate
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // inFolder is the file of a migration that has a folder to itself, as with Prisma.
@@ -18,8 +22,33 @@ const inFolder = "migration.sql"
 var (
 	undoFile   = regexp.MustCompile(`(?i)\.(down|undo|rollback)(\.|$)`)
 	flywayUndo = regexp.MustCompile(`^U[0-9][0-9._]*(__|$)`)
-	program    = regexp.MustCompile(`\.(go|[cm]?[jt]s)$`)
+	// Flyway runs these besides its versions: repeatable migrations, baselines and callbacks.
+	flywayExtra = regexp.MustCompile(`^(R__|B[0-9][0-9._]*__|(before|after)(Each)?Migrate)`)
+	// No tool runs these, though they may have a migration's number.
+	neverRun = regexp.MustCompile(`(_test\.go|\.md|\.sql(~|\.bak|\.orig))$`)
+	// A script's settings under Flyway that change nothing here.
+	idleSettings = regexp.MustCompile(`(?i)^(\s*(#.*|executeInTransaction\s*=\s*\w+|encoding\s*=\s*UTF-8))*\s*$`)
 )
+
+// A style is one tool's way to name migrations, which passes over those of any other. It is an example.
+type style string
+
+const (
+	plainStyle  style = "001_name.sql"
+	folderStyle style = "001_name/" + inFolder
+	upDownStyle style = "001_name.up.sql"
+	flywayStyle style = "V1__name.sql"
+)
+
+func styleOf(name string) style {
+	switch {
+	case strings.HasPrefix(name, "V") && version(name) != nil:
+		return flywayStyle
+	case strings.HasSuffix(name, ".up"):
+		return upDownStyle
+	}
+	return plainStyle
+}
 
 // NameOf returns the name of the migration at a path. A name stays as it is.
 func NameOf(path string) string {
@@ -29,63 +58,70 @@ func NameOf(path string) string {
 	return strings.TrimSuffix(filepath.Base(path), ".sql")
 }
 
-// ReadDir returns the migrations in a directory, in the order of their numbers. It refuses one with
-// a migration that it would pass over, or that its own tool would run in another order. Their SQL
-// is for [Listing.Plan] to check.
-func ReadDir(dir string) ([]Migration, error) {
+// A Folder is a directory of migrations.
+type Folder struct {
+	Files []Migration // in the order of their numbers
+
+	dir     string
+	journal []string // the names that drizzle-kit lists; nil if it has no journal here
+}
+
+// ReadDir refuses a directory unless each entry is a migration or is known not to be one, and its own
+// tool would run them in the same order. The rest is for [Folder.Plan] to check.
+func ReadDir(dir string) (f Folder, _ error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
-		return nil, err
+		return f, err
 	}
-	var files []Migration
-	var programs []string
+	f.dir = dir
+	if f.journal, err = readDrizzleJournal(dir); err != nil {
+		return f, err
+	}
 	for _, entry := range entries {
-		if program.MatchString(entry.Name()) && version(entry.Name()) != nil {
-			programs = append(programs, entry.Name())
-		}
 		path, err := upwardFile(dir, entry.Name())
 		if err != nil {
-			return nil, err
+			return f, err
 		} else if path == "" {
 			continue
 		}
 		sql, err := os.ReadFile(path)
 		if err != nil {
-			return nil, err
+			return f, err
 		}
-		files = append(files, Migration{Name: NameOf(path), SQL: string(sql)})
+		f.Files = append(f.Files, Migration{Name: NameOf(path), SQL: string(sql)})
 	}
-	for _, name := range programs {
-		// Only goose mixes programs with SQL. One with a file's number, such as its test, is neither.
-		shares := func(m Migration) bool { return Compare(m.Name, name) == 0 }
-		if len(files) == 0 || filepath.Ext(name) == ".go" && !slices.ContainsFunc(files, shares) {
-			return nil, fmt.Errorf("%s is a program, and Flotilla runs only SQL; write it as SQL, "+
-				"or run its tool on each database", filepath.Join(dir, name))
-		}
+	if len(f.Files) == 0 {
+		return f, fmt.Errorf("%s holds no .sql files", dir)
 	}
-	if len(files) == 0 {
-		return nil, fmt.Errorf("%s holds no .sql files", dir)
-	}
-	slices.SortFunc(files, func(a, b Migration) int { return Compare(a.Name, b.Name) })
-	return files, checkOrder(dir, files)
+	slices.SortFunc(f.Files, func(a, b Migration) int { return Compare(a.Name, b.Name) })
+	return f, cmp.Or(f.checkSubfolders(entries), f.checkOrder())
 }
 
 // upwardFile returns the path of the SQL that an entry of a directory stands for, if that is to run.
 func upwardFile(dir, entry string) (string, error) {
 	path := filepath.Join(dir, entry)
 	name, isSQL := strings.CutSuffix(entry, ".sql")
-	numbered := version(name) != nil
-	info, err := os.Stat(path)
-	isFolder := err == nil && info.IsDir()
-	switch {
+	numbered := version(name) != nil || !isSQL && version(strings.TrimSuffix(name, filepath.Ext(name))) != nil
+	switch isFolder := isDir(path); {
 	case isFolder && exists(path, inFolder) && numbered:
 		return filepath.Join(path, inFolder), nil
 	case isFolder && exists(path, inFolder):
 		return "", fmt.Errorf("%s needs a number, as in 001_tables", path)
-	case isFolder && numbered || !isSQL && strings.EqualFold(filepath.Ext(name), ".sql"):
-		return "", fmt.Errorf("%s would be left out; a migration is a file such as "+
-			"001_tables.sql or 001_tables/%s", path, inFolder)
-	case !isSQL || flywayUndo.MatchString(name):
+	case isFolder && numbered || !isSQL && endsInSQL(name):
+		return "", errLeftOut(path)
+	case isFolder || flywayUndo.MatchString(name) || neverRun.MatchString(entry):
+		return "", nil
+	case strings.HasSuffix(entry, ".sql.conf"):
+		settings, err := os.ReadFile(path)
+		if err == nil && !idleSettings.Match(settings) {
+			err = fmt.Errorf("%s has settings for Flyway that Flotilla does not follow; remove it, and its "+
+				"migration too if that is not to run", path)
+		}
+		return "", err
+	case !isSQL && (numbered || flywayExtra.MatchString(name)):
+		return "", fmt.Errorf("%s would be left out. If it is a program, write it as SQL, or run its tool "+
+			"on each database; if it is no migration, move it away", path)
+	case !isSQL:
 		return "", nil
 	case strings.HasPrefix(name, "R__"):
 		return "", fmt.Errorf("%s would run after each change under Flyway, and Flotilla runs a file "+
@@ -108,16 +144,116 @@ func exists(dir, name string) bool {
 	return err == nil
 }
 
-// checkOrder fails unless sorted files are in one order, which is also their tool's.
-func checkOrder(dir string, files []Migration) error {
-	journal, err := readDrizzleJournal(dir)
-	if err != nil {
-		return err
+func isDir(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+func endsInSQL(name string) bool { return strings.EqualFold(filepath.Ext(name), ".sql") }
+
+func errLeftOut(path string) error {
+	return fmt.Errorf("%s would be left out; a migration is a file such as %s or %s, at the top of the "+
+		"directory. Move it there, or away", path, plainStyle, folderStyle)
+}
+
+// checkSubfolders fails if a migration may lie below the top, unless the tool is known to look only there.
+func (f Folder) checkSubfolders(entries []os.DirEntry) error {
+	if f.journal != nil || !slices.ContainsFunc(f.Files, func(m Migration) bool {
+		return !strings.Contains(m.SQL, "+goose") && !isDbmates(m)
+	}) {
+		return nil
 	}
+	for _, entry := range entries {
+		folder := filepath.Join(f.dir, entry.Name())
+		if strings.HasPrefix(entry.Name(), ".") || !isDir(folder) {
+			continue
+		}
+		err := fs.WalkDir(os.DirFS(folder), ".", func(path string, found fs.DirEntry, err error) error {
+			switch {
+			case err != nil:
+				return fmt.Errorf("%s: %w", folder, err)
+			case (path == inFolder || path == "down.sql") && exists(folder, inFolder):
+			case endsInSQL(path) || !found.IsDir() && styleOf(found.Name()) == flywayStyle,
+				!found.IsDir() && isDir(filepath.Join(folder, path)): // a link, which is not followed
+				return errLeftOut(filepath.Join(folder, path))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f Folder) styleOf(m Migration) style {
+	if exists(filepath.Join(f.dir, m.Name), inFolder) {
+		return folderStyle
+	}
+	return styleOf(m.Name)
+}
+
+// Plan is [Listing.Plan], if the folder's own tool would run just these files. Those that the cluster
+// has are past judging.
+func (f Folder) Plan(l Listing) ([]Submission, error) {
+	plan, err := l.Plan(f.Files)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range f.journal {
+		if !slices.ContainsFunc(f.Files, func(m Migration) bool { return m.Name == name }) &&
+			!l.Lists(name) && !slices.Contains(l.Withdrawn, name) {
+			return nil, fmt.Errorf("drizzle-kit's journal lists %s, which is not in %s; put it back", name, f.dir)
+		}
+	}
+	examples, accepted := map[style]string{}, map[style]bool{}
+	for _, file := range f.Files {
+		s := f.styleOf(file)
+		examples[s], accepted[s] = file.Name, accepted[s] || l.Has(file)
+	}
+	for _, next := range plan {
+		if own := f.styleOf(next.Migration); len(examples) > 1 && !accepted[own] {
+			delete(examples, own)
+			other := slices.Min(slices.Collect(maps.Keys(examples)))
+			return nil, fmt.Errorf("%s is named like %s, and %s like %s, and no tool would run both; "+
+				"rename one, or move it away", next.Name, own, examples[other], other)
+		}
+		if err := f.checkForDrizzle(next.Migration); err != nil {
+			return nil, err
+		}
+	}
+	return plan, nil
+}
+
+// checkForDrizzle fails if the folder is drizzle-kit's, and that would not run a file as the cluster would.
+func (f Folder) checkForDrizzle(m Migration) error {
+	if f.journal == nil && !exists(filepath.Join(f.dir, m.Name), "snapshot.json") {
+		return nil
+	}
+	if f.journal != nil && !slices.Contains(f.journal, m.Name) {
+		return fmt.Errorf("drizzle-kit's journal does not list %s, so Drizzle would not run it; remove "+
+			"the file, or generate it again", m.Name)
+	}
+	// The cluster knows the tool only by its marks, which a file may lack. After the ON that drizzle-kit
+	// itself writes, it only fills new tables.
+	for _, step := range m.read(parse).body.Steps {
+		outline := strings.Join(sqlite.Outline(step.SQL, 3), " ")
+		if step.Actions == sqlite.RunActions && changesRows.MatchString(outline) &&
+			!strings.HasPrefix(outline, "INSERT INTO __NEW_") {
+			return fmt.Errorf("%s: Drizzle would ignore the PRAGMA foreign_keys = ON ahead of line %d; remove it",
+				m.Name, step.Line)
+		}
+	}
+	return nil
+}
+
+// checkOrder fails unless the files are in one order, which is also their tool's.
+func (f Folder) checkOrder() error {
+	files, journal := f.Files, f.journal
 	for i := 1; i < len(files); i++ {
 		a, b := files[i-1].Name, files[i].Name
 		// Prisma and dbmate sort names as text.
-		byText := exists(filepath.Join(dir, b), inFolder) || isDbmates(files[i])
+		byText := f.styleOf(files[i]) == folderStyle || isDbmates(files[i])
 		switch listed := slices.Index(journal, b); {
 		case Compare(a, b) == 0:
 			return fmt.Errorf("%s and %s have the same number", a, b)
@@ -145,6 +281,9 @@ func readDrizzleJournal(dir string) (names []string, _ error) {
 	path := filepath.Join(dir, "meta", "_journal.json")
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if snapshots, _ := fs.Glob(os.DirFS(dir), "meta/*_snapshot.json"); snapshots != nil {
+			return nil, fmt.Errorf("%s is missing, which says what Drizzle would run; put it back", path)
+		}
 		return nil, nil
 	}
 	var journal struct{ Entries []struct{ Tag string } }
@@ -154,6 +293,7 @@ func readDrizzleJournal(dir string) (names []string, _ error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	names = []string{}
 	for _, entry := range journal.Entries {
 		names = append(names, entry.Tag)
 	}

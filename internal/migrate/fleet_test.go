@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -33,6 +34,7 @@ type fleet struct {
 	top       *topology.Topology
 	names     *directory.Directory
 
+	old   bool // the cluster has yet to be upgraded
 	blank bool // the node has not joined
 	// away has the databases that do not answer. One that is about to leave commits first.
 	away, leaving sync.Map
@@ -136,6 +138,7 @@ func (f *fleet) Check() error {
 }
 
 func (f *fleet) Topology() *topology.Topology           { return f.top }
+func (f *fleet) Allows(v format.Version) bool           { return v < format.Third || !f.old }
 func (f *fleet) Outdated()                              {}
 func (f *fleet) Directory() *directory.Directory        { return f.names }
 func (f *fleet) Size() int                              { return 1 }

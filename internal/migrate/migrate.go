@@ -27,6 +27,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -82,6 +83,8 @@ type Cluster interface {
 	Replicas() (held, unsaved int)
 	// Rescues returns how often the root or the directory has been rescued.
 	Rescues() int
+	// Allows reports whether the cluster has a version.
+	Allows(format.Version) bool
 	// Coordinator reports whether this node is, most likely, the one that runs the job. If so,
 	// rootIndex changes whenever the root database does.
 	Coordinator() (rootIndex uint64, ok bool)

@@ -84,7 +84,7 @@ func TestForeignKeysMeanWhatTheyDoInSQLite(t *testing.T) {
 		"PRAGMA foreign_keys = OFF DROP TABLE a; SELECT 1":                            refused,
 	} {
 		got := refused
-		if s, err := (Migration{"m", sql}).parse(); err == nil {
+		if s, err := (Migration{"m", sql}).asEarlier(); err == nil {
 			steps, _ := transaction(s)
 			got = steps[0].SQL
 		}
@@ -97,14 +97,14 @@ func TestForeignKeysMeanWhatTheyDoInSQLite(t *testing.T) {
 func TestALegacyRenameHasTheForeignKeysThatItsFileSet(t *testing.T) {
 	const stop, start = "PRAGMA foreign_keys=OFF;", "PRAGMA foreign_keys=ON;"
 	const rename = `PRAGMA main."Legacy_Alter_Table"=ON; ALTER TABLE main.a RENAME TO old;`
-	if s, err := (Migration{"m", stop + rename + start}).parse(); err != nil || s.foreignKeys != keysOff {
+	if s, err := (Migration{"m", stop + rename + start}).asEarlier(); err != nil || s.earlier.foreignKeys != keysOff {
 		t.Errorf("foreign keys are not off: %v", err)
 	}
 	for _, sql := range []string{
 		stop + rename + start + "INSERT INTO a SELECT * FROM old; DROP TABLE old",
 		rename + stop + "DELETE FROM b",
 	} {
-		if err := (Migration{"m", sql}).Check(); !errors.Is(err, cluster.ErrInvalid) {
+		if _, err := (Migration{"m", sql}).accept(false); !errors.Is(err, cluster.ErrInvalid) {
 			t.Errorf("%q: %v", sql, err)
 		}
 	}
@@ -115,18 +115,18 @@ func TestAlterColumnHasForeignKeysOffIfItsFileSaysSo(t *testing.T) {
 	const alter = "ALTER TABLE main.a ALTER COLUMN n TO n INTEGER REFERENCES b;"
 	// The second is checked at its end, with the rest of its file.
 	for _, sql := range []string{stop + alter + start, alter + stop + "DROP TABLE c"} {
-		if s, err := (Migration{"m", sql}).parse(); err != nil || s.foreignKeys != keysOff {
+		if s, err := (Migration{"m", sql}).asEarlier(); err != nil || s.earlier.foreignKeys != keysOff {
 			t.Errorf("%q: foreign keys are not off: %v", sql, err)
 		}
 	}
-	if err := (Migration{"m", stop + alter + start + "DELETE FROM b"}).Check(); !errors.Is(err, cluster.ErrInvalid) {
+	if _, err := (Migration{"m", stop + alter + start + "DELETE FROM b"}).accept(false); !errors.Is(err, cluster.ErrInvalid) {
 		t.Error(err)
 	}
 }
 
 func TestARehearsalDoesNotTurnForeignKeysOffForAnAlterColumn(t *testing.T) {
-	alter := Migration{"a", "ALTER TABLE a ALTER COLUMN n TO n REFERENCES b"}.stored()
-	tidy := Migration{"b", "PRAGMA foreign_keys=OFF; DELETE FROM a"}.stored()
+	alter := Migration{"a", "ALTER TABLE a ALTER COLUMN n TO n REFERENCES b"}.read(parseEarlier)
+	tidy := Migration{"b", "PRAGMA foreign_keys=OFF; DELETE FROM a"}.read(parseEarlier)
 	for _, scripts := range [][]script{{alter, tidy}, {tidy, alter}} {
 		if _, covered := transaction(scripts...); covered != 1 {
 			t.Errorf("a dry run from %s on has both in one transaction", scripts[0].name)
@@ -135,7 +135,7 @@ func TestARehearsalDoesNotTurnForeignKeysOffForAnAlterColumn(t *testing.T) {
 }
 
 func TestARehearsalStopsWhereForeignKeysWouldDiffer(t *testing.T) {
-	on, off, either := script{foreignKeys: keysOn}, script{foreignKeys: keysOff}, script{}
+	on, off, either := script{earlier: earlierBody{foreignKeys: keysOn}}, script{earlier: earlierBody{foreignKeys: keysOff}}, script{}
 	if _, covered := transaction(either, off, either, off, on, either); covered != 4 {
 		t.Errorf("it covers %d", covered)
 	}
@@ -143,9 +143,9 @@ func TestARehearsalStopsWhereForeignKeysWouldDiffer(t *testing.T) {
 
 func TestStatementsAreKeptByteForByte(t *testing.T) {
 	want := []string{"INSERT INTO a VALUES ('é\r\n\t');", "CREATE INDEX i ON a (n) -- the end"}
-	s, err := Migration{"m", strings.Join(want, "\r\n")}.parse()
-	if err != nil || !slices.Equal(s.statements, want) {
-		t.Errorf("%q, %v", s.statements, err)
+	s, err := Migration{"m", strings.Join(want, "\r\n")}.asEarlier()
+	if err != nil || !slices.Equal(s.earlier.statements, want) {
+		t.Errorf("%q, %v", s.earlier.statements, err)
 	}
 }
 
@@ -210,7 +210,7 @@ func TestFilesRunInTheirOrderOrNotAtAll(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add("PRAGMA foreign_keys=OFF; DROP TABLE a; ROLLBACK TO s")
 	f.Fuzz(func(t *testing.T, sql string) {
-		if s, err := (Migration{"m", sql}).parse(); err == nil && len(s.statements) == 0 {
+		if s, err := (Migration{"m", sql}).asEarlier(); err == nil && len(s.earlier.statements) == 0 {
 			t.Error("an empty migration was accepted")
 		}
 	})

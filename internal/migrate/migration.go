@@ -12,6 +12,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // maxSQL bounds a migration, which travels to every database.
@@ -30,8 +31,8 @@ var (
 		`^PRAGMA (?:MAIN \. )?FOREIGN_KEYS (?:= (\w+)|\( (\w+) \))(?: ;)?$`)
 	renamesTable = regexp.MustCompile(`^ALTER TABLE .* RENAME TO\b`)
 	altersColumn = regexp.MustCompile(`^ALTER TABLE .* ALTER .* TO\b`)
-	changesNoRow = regexp.MustCompile(`^(CREATE|ALTER|DROP (INDEX|VIEW|TRIGGER)|SELECT|PRAGMA|` +
-		`ANALYZE|REINDEX|SAVEPOINT|RELEASE|ROLLBACK)\b`)
+	changesRows  = regexp.MustCompile(`^(INSERT|REPLACE|UPDATE|DELETE|WITH)\b`)
+	dropsKey     = regexp.MustCompile(`^DROP (TABLE|INDEX)\b`)
 )
 
 // A Migration is a named change to every database.
@@ -41,10 +42,7 @@ type Migration struct {
 }
 
 // Check reports, as cluster.ErrInvalid, why m could never be applied as it is written.
-func (m Migration) Check() error {
-	_, err := m.parse()
-	return err
-}
+func (m Migration) Check() error { return m.read(parse).check() }
 
 func (m Migration) checksum() string { return fmt.Sprintf("%x", sha256.Sum256([]byte(m.SQL))) }
 
@@ -62,39 +60,16 @@ func (m Migration) spellings() []string {
 	return sums
 }
 
-// enforcement is how foreign keys must be set for some statements to do what they say. SQLite
-// ignores that setting inside a transaction, so it is made once, ahead of all of them.
-type enforcement int
-
-const (
-	eitherWay enforcement = iota
-	keysOn
-	// keysOnGuarded is keysOn for a DROP TABLE that must not cascade.
-	keysOnGuarded
-	// keysOnByChoice is keysOn for a DROP TABLE after the file's own PRAGMA. Only then does a node
-	// let the drop cascade.
-	keysOnByChoice
-	keysOff
-)
-
-// and returns what statements that need e and other need together, if that is possible.
-func (e enforcement) and(other enforcement) (_ enforcement, possible bool) {
-	weaker, stronger := min(e, other), max(e, other)
-	return stronger,
-		weaker == stronger || weaker == eitherWay || weaker == keysOn && stronger != keysOff
-}
-
 // A script is a Migration that is ready to run.
 type script struct {
-	name        string
-	checksum    string
-	spellings   []string // see Migration.spellings
-	statements  []string // as they were written, less those that set foreign_keys
-	foreignKeys enforcement
-	saysOff     bool  // it turns foreign keys off itself
-	hasPragma   bool  // among its statements
-	vacuums     bool  // and does nothing else
-	invalid     error // why no further database may get it: see stored
+	name      string
+	checksum  string
+	spellings []string // see Migration.spellings
+	body      sqlite.Migration
+	earlier   earlierBody // in its place, if the cluster has accepted it under the earlier rules
+	hasPragma bool        // among its statements
+	vacuums   bool        // and does nothing else
+	invalid   error       // why no further database may get it
 	// copied says that it is from a shard's copy, which then also says whether it may run.
 	copied bool
 }
@@ -102,46 +77,58 @@ type script struct {
 // is reports whether a checksum is that of this file, however it was saved.
 func (s script) is(checksum string) bool { return slices.Contains(s.spellings, checksum) }
 
-func (m Migration) parse() (script, error) {
-	s := m.stored()
+func (s script) check() error {
 	if s.invalid != nil {
-		return script{}, fmt.Errorf("%w migration %q: %v", cluster.ErrInvalid, m.Name, s.invalid)
+		return fmt.Errorf("%w migration %q: %v", cluster.ErrInvalid, s.name, s.invalid)
 	}
-	return s, nil
+	return nil
 }
 
-// stored is parse for a migration that the cluster has already accepted, perhaps under laxer rules.
-// The databases that have had it must still get those that follow.
-func (m Migration) stored() (s script) {
-	sums := m.spellings()
-	p := parser{
-		script: script{name: m.Name, checksum: sums[0], spellings: sums}, setting: keysOnGuarded,
+// rulesMark stands ahead of the stored SQL of each migration that was accepted under today's rules. It
+// needs format.Third. No file can begin with it, and an earlier build refuses it as an unknown mark.
+const rulesMark = "-- +migrate flotilla rules 3\n"
+
+// stored reads a migration as the catalog keeps it, with the meaning that it had when it was accepted.
+func stored(name, text string) script {
+	if sql, marked := strings.CutPrefix(text, rulesMark); marked {
+		return Migration{name, sql}.read(parse)
 	}
+	return Migration{name, text}.read(parseEarlier)
+}
+
+// accept returns the text that the catalog is to keep for a new migration.
+func (m Migration) accept(upgraded bool) (text string, _ error) {
+	if err := m.Check(); err != nil || upgraded {
+		return rulesMark + m.SQL, err
+	}
+	s := m.read(parseEarlier)
+	today, _ := readMarks(m.SQL)
+	if earlier, _ := readUpward(m.SQL); s.invalid == nil && earlier.byTool != today.byTool {
+		s.invalid = errors.New("part of a string would be taken for a tool's mark")
+	}
+	if err := s.check(); err != nil {
+		return "", fmt.Errorf("%w. It can run as it is after 'flotilla cluster upgrade'", err)
+	}
+	return m.SQL, nil
+}
+
+// read gives a script even for a file that the rules refuse: the databases that have had it must still
+// get those that follow.
+func (m Migration) read(rules func(*script, Migration) error) (s script) {
+	sums := m.spellings()
+	s = script{name: m.Name, checksum: sums[0], spellings: sums}
 	defer func() { // every node parses it, so a panic would end them all
 		if cause := recover(); cause != nil {
-			p.invalid = fmt.Errorf("a bug in Flotilla keeps it from being read: %v", cause)
-			s = p.script
+			s.invalid = fmt.Errorf("a bug in Flotilla keeps it from being read: %v", cause)
 		}
 	}()
-	p.invalid = p.parse(m)
-	return p.script
+	if s.invalid = m.checkText(); s.invalid == nil {
+		s.invalid = rules(&s, m)
+	}
+	return s
 }
 
-// A parser follows a file as SQLite would run it, one statement after another.
-type parser struct {
-	script
-	setting    enforcement // what the file has set so far
-	savepoints []string    // that are open, outermost first
-	// legacy says that it may have set legacy_alter_table. Whether the references to a table follow
-	// it to a new name then depends on foreign_keys.
-	legacy bool
-	alters bool // a column, which checks foreign keys where they are on
-	// rebuilds says that it replaces a table, and needs no action of a foreign key. It then runs
-	// with them off, wherever its PRAGMAs stand.
-	rebuilds bool
-}
-
-func (p *parser) parse(m Migration) error {
+func (m Migration) checkText() error {
 	switch {
 	case !validName.MatchString(m.Name):
 		return errors.New("a name is up to 128 letters, digits, '_', '.' and '-'")
@@ -153,7 +140,21 @@ func (p *parser) parse(m Migration) error {
 			return fmt.Errorf("line %d is not UTF-8 text; convert the file, as with iconv", i+1)
 		}
 	}
-	file, err := readUpward(m.SQL)
+	return nil
+}
+
+var (
+	errNoStatement = errors.New("it holds no statement")
+	placeholder    = regexp.MustCompile(`\$\{[^}\n]+\}`)
+)
+
+// parse has today's rules: see journal/decisions/migration-rules.md.
+func parse(s *script, m Migration) error {
+	if at := placeholder.FindStringIndex(m.SQL); at != nil && styleOf(m.Name) == flywayStyle {
+		return fmt.Errorf("line %d: Flyway would fill in %.60s; write its value instead",
+			1+strings.Count(m.SQL[:at[0]], "\n"), m.SQL[at[0]:at[1]])
+	}
+	file, err := readMarks(m.SQL)
 	if err != nil {
 		return err
 	}
@@ -161,184 +162,70 @@ func (p *parser) parse(m Migration) error {
 	if err != nil {
 		return err
 	}
-	if file.byTool { // each of those tools has them off, unless it is set up otherwise
-		p.setting = keysOff
-	}
-	if err := p.addAll(statements); err != nil {
-		return err
-	}
-	switch {
-	case len(p.statements) > 0:
-	case p.vacuums || file.byTool || strings.Contains(m.SQL, prismaEmpty):
-		p.statements = []string{"SELECT 1"}
-	default:
-		return errors.New("it holds no statement")
-	}
-	if p.alters && p.foreignKeys == eitherWay {
-		p.foreignKeys = keysOn // or a dry run might turn them off for a neighbour
-	}
-	return nil
-}
-
-func split(sql string) ([]string, error) {
-	statements, rest := sqlite.Split(sql)
-	if last, open := sqlite.Split(rest + "\n;"); open != "" {
-		return nil, errors.New("it ends inside a quote, a comment or a trigger")
-	} else if len(last) > 0 {
-		statements = append(statements, rest) // the last needs no semicolon
-	}
-	return statements, nil
-}
-
-// statements leaves out what has no effect where a tool runs the file: a setting of foreign keys
-// inside a transaction. Where the tool leaves transactions to the file, ours stands for those.
-func (u upward) statements() (all []string, _ error) {
-	for _, section := range u.sections {
-		statements, err := split(section.sql)
-		if err != nil {
-			return nil, err
-		}
-		mayBegin, inTransaction := u.byTool && section.outermost, !section.outermost
-		for _, statement := range statements {
-			outline := strings.Join(sqlite.Outline(statement, 12), " ")
-			switch {
-			case mayBegin && !inTransaction && begins.MatchString(outline):
-				inTransaction = true
-			case mayBegin && inTransaction && commits.MatchString(outline):
-				inTransaction = false
-			case !inTransaction || !plainSetting.MatchString(outline):
-				all = append(all, statement)
-			}
-		}
-		if mayBegin && inTransaction {
-			return nil, errors.New("it begins a transaction that it does not commit")
-		}
-	}
-	return all, nil
-}
-
-// addAll first reads a file that replaces a table as one that needs no action of a foreign key.
-func (p *parser) addAll(statements []string) error {
-	if p.vacuums = len(statements) == 1 && isVacuum(statements[0]); p.vacuums {
+	if s.vacuums = len(statements) == 1 && isVacuum(statements[0].sql); s.vacuums {
 		return nil
 	}
-	drops := classifyDrops(statements)
-	addEach := func(p *parser) (err error) {
-		for i := 0; err == nil && i < len(statements); i++ {
-			err = p.add(statements[i], drops[i])
+	var open savepoints
+	actions := sqlite.RefuseActions
+	for _, next := range statements {
+		err := next.check()
+		if err == nil && setsForeignKeys.MatchString(next.outline) {
+			var on bool
+			on, err = open.setting(next.outline)
+			// golang-migrate puts each file into a transaction.
+			actions = afterPragma(actions, on, next.inTransaction || styleOf(m.Name) == upDownStyle)
+		} else {
+			open.follow(next.sql)
+			s.add(next, actions, file.byTool)
 		}
-		if slices.Contains(drops, refilledDelete) && p.foreignKeys != keysOff {
-			p.statements = append(p.statements, fmt.Sprintf(endGuards, p.name))
-		}
-		return err
-	}
-	if attempt := *p; slices.Contains(drops, replacingDrop) {
-		if attempt.rebuilds = true; addEach(&attempt) == nil {
-			*p = attempt
-			return nil
-		}
-	}
-	return addEach(p)
-}
-
-func (p *parser) add(statement string, drop dropKind) error {
-	words := sqlite.Outline(statement, 12)
-	outline := strings.Join(words, " ")
-	action, savepoint := sqlite.SavepointOf(statement)
-	if verb := controlsTransaction.FindString(outline); verb != "" && action == sqlite.NoSavepoint {
-		return errors.New("it already runs in a transaction, so it cannot hold " + verb + adviceFor(verb))
-	}
-	// It runs in the same call as the ledger's statements, and so with their rights.
-	if sqlite.MentionsReserved([]byte(statement)) {
-		return errors.New("it cannot use a name that starts with libsql_flotilla or _flotilla")
-	}
-	if setsForeignKeys.MatchString(outline) {
-		return p.setForeignKeys(outline)
-	}
-	p.followSavepoints(action, savepoint)
-	p.legacy = p.legacy || slices.Contains(words, "PRAGMA") &&
-		strings.Contains(strings.ToLower(statement), "legacy_alter_table")
-	p.alters = p.alters || altersColumn.MatchString(outline)
-	// ALTER COLUMN only checks foreign keys, so where they are on, the check at a file's end will do too.
-	if !changesNoRow.MatchString(outline) || addsReferenceWithDefault(statement, words) ||
-		p.legacy && renamesTable.MatchString(outline) ||
-		p.setting == keysOff && altersColumn.MatchString(outline) {
-		var possible bool
-		switch p.foreignKeys, possible = p.foreignKeys.and(p.needs(statement, words, drop)); {
-		case possible:
-		case p.foreignKeys == keysOff:
-			return fmt.Errorf("it changes rows both with foreign keys on and with them off, which "+
-				"one transaction cannot; start a new file ahead of %.60q", statement)
-		default:
-			return errors.New("it drops tables that may cascade, after PRAGMA foreign_keys = ON, and " +
-				"others that must not, and in one transaction all would; start a new file for the former")
+		if err != nil {
+			return fmt.Errorf("line %d: %w", next.line, err)
 		}
 	}
-	p.hasPragma = p.hasPragma || strings.HasPrefix(outline, "PRAGMA")
-	if drop == refilledDelete && p.foreignKeys != keysOff {
-		p.statements = append(p.statements, guardRefill(p.name, emptiedBy(words), statement)...)
-	} else {
-		p.statements = append(p.statements, statement)
+	if len(s.body.Steps) == 0 && !file.byTool && !strings.Contains(m.SQL, prismaEmpty) {
+		return errNoStatement
 	}
 	return nil
 }
 
-// needs returns the setting for a statement whose effect depends on it.
-func (p *parser) needs(statement string, words []string, drop dropKind) enforcement {
+// afterPragma returns what a file asks for once it has set foreign keys. An ON that SQLite would
+// ignore under the file's own tool asks for nothing, and only ends an OFF.
+func afterPragma(before sqlite.Actions, on, ignored bool) sqlite.Actions {
 	switch {
-	case p.setting == keysOff || p.rebuilds && (drop == replacingDrop || drop == scratchDrop || onlyInserts(statement)):
-		return keysOff
-	case words[0] != "DROP":
-		return keysOn
-	case drop != finalDrop && drop != scratchDrop:
-		return keysOnGuarded
+	case !on:
+		return sqlite.SkipActions
+	case ignored && before != sqlite.RunActions:
+		return sqlite.RefuseActions
 	}
-	return p.setting
+	return sqlite.RunActions
 }
 
-func (p *parser) setForeignKeys(outline string) error {
-	if len(p.savepoints) > 0 {
-		return errors.New("SQLite would ignore its PRAGMA foreign_keys inside a savepoint")
-	}
-	var value string
-	if match := plainSetting.FindStringSubmatch(outline); match != nil {
-		value = match[1] + match[2]
-	}
-	switch on := slices.Contains([]string{"ON", "YES", "TRUE", "1"}, value); {
-	case on && p.setting == keysOff:
-		p.setting = keysOnGuarded // it only puts the default back
-	case on:
-		p.setting = keysOnByChoice
-	case slices.Contains([]string{"OFF", "NO", "FALSE", "0"}, value):
-		p.setting, p.saysOff = keysOff, true
-	default:
-		return errors.New("set foreign keys with PRAGMA foreign_keys = ON or OFF, and nothing more")
-	}
-	return nil
-}
-
-func (p *parser) followSavepoints(action sqlite.SavepointAction, name string) {
-	named := len(p.savepoints) - 1
-	for named >= 0 && p.savepoints[named] != name {
-		named--
-	}
+// add appends a statement, given what its file has asked for so far. The tools that leave marks
+// run without foreign keys, unless they are set up otherwise.
+func (s *script) add(next statement, actions sqlite.Actions, byTool bool) {
+	step := sqlite.Step{SQL: next.sql, Line: next.line, Actions: sqlite.SkipActions}
+	unenforced := actions == sqlite.SkipActions || actions == sqlite.RefuseActions && byTool
 	switch {
-	case action == sqlite.SetsSavepoint:
-		p.savepoints = append(p.savepoints, name)
-	case action == sqlite.ReleasesSavepoint && named >= 0:
-		p.savepoints = p.savepoints[:named]
-	case action == sqlite.RollsBackToSavepoint && named >= 0:
-		p.savepoints = p.savepoints[:named+1]
+	case changesRows.MatchString(next.outline):
+		// A rebuild may copy children ahead of their parents, or old orphans.
+		step.Actions, step.Defers = actions, unenforced || onlyInserts(next.sql)
+	case renamesTable.MatchString(next.outline) && !unenforced:
+		step.Actions = sqlite.RunActions // under legacy_alter_table, references follow a table only so
 	}
+	s.body.Steps = append(s.body.Steps, step)
+	s.hasPragma = s.hasPragma || strings.HasPrefix(next.outline, "PRAGMA")
+	s.body.ChecksKeys = s.body.ChecksKeys || changesRows.MatchString(next.outline) ||
+		dropsKey.MatchString(next.outline) || altersColumn.MatchString(next.outline) ||
+		strings.HasPrefix(next.outline, "ALTER") && sqltext.HasKeyword(next.sql, "REFERENCES")
 }
 
-// addsReferenceWithDefault reports a new column that SQLite allows only with foreign keys off.
-func addsReferenceWithDefault(statement string, words []string) bool {
-	if words[0] != "ALTER" {
-		return false
-	}
-	words = sqlite.Outline(statement, math.MaxInt)
-	i := slices.Index(words, "DEFAULT")
-	return slices.Contains(words, "REFERENCES") &&
-		i >= 0 && i+1 < len(words) && words[i+1] != "NULL"
+// onlyInserts reports a statement that by its own words replaces and updates no row.
+func onlyInserts(statement string) bool {
+	words := sqlite.Outline(statement, math.MaxInt)
+	return starts(words, "INSERT") && !starts(words, "INSERT", "OR", "REPLACE") &&
+		!slices.Contains(words, "UPDATE")
+}
+
+func starts(words []string, prefix ...string) bool {
+	return slices.Equal(words[:min(len(words), len(prefix))], prefix)
 }

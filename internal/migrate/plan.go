@@ -70,6 +70,9 @@ func (l Listing) Plan(files []Migration) ([]Submission, error) {
 		if err := file.Check(); err != nil && !l.Has(file) {
 			return nil, err
 		}
+		if err := l.checkNotRenamed(file, files); err != nil {
+			return nil, err
+		}
 	}
 	after := ""
 	for len(files) > 0 && l.Has(files[0]) {
@@ -95,6 +98,22 @@ func (l Listing) Plan(files []Migration) ([]Submission, error) {
 		plan[i], after = Submission{file, after}, file.Name
 	}
 	return plan, nil
+}
+
+// checkNotRenamed refuses a new file with the SQL of a migration that has run, and whose file is gone.
+func (l Listing) checkNotRenamed(file Migration, files []Migration) error {
+	if l.Lists(file.Name) {
+		return nil
+	}
+	sums := file.spellings()
+	for _, s := range l.Migrations {
+		if s.Done > 0 && slices.Contains(sums, s.Checksum) &&
+			!slices.ContainsFunc(files, func(m Migration) bool { return m.Name == s.Name }) {
+			return fmt.Errorf("%s is %s under another name, and would run a second time; give it that name "+
+				"again, or keep both files if it is to run twice", file.Name, s.Name)
+		}
+	}
+	return nil
 }
 
 // Unreleased returns the files that the cluster has, and keeps from most databases.

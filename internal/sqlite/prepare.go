@@ -104,6 +104,10 @@ func (c *Conn) PrepareNext(script *Script) (*Stmt, error) {
 
 // compile compiles the first statement of sql, which is not empty, and returns what follows it.
 func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
+	if c.access == System && string(sql) == RunMigration {
+		s, err := compileMigration(c)
+		return s, nil, err
+	}
 	verb, rest := classify(sql)
 	switch verb {
 	case BeginReadOnly:

@@ -156,6 +156,8 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		return false, c.set(s.sql)
 	case define:
 		return s.define(args)
+	case migration:
+		return false, migrating{c}.run(args)
 	}
 	return s.start(args)
 }

@@ -20,6 +20,7 @@ const (
 	vacuum             // without INTO
 	define             // CREATE, DROP or ALTER
 	setting            // a PRAGMA that sets a flag of the Session; only the authorizer can tell
+	migration          // RunMigration
 	with               // a Change unless it is read-only
 )
 

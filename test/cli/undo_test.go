@@ -184,8 +184,7 @@ func TestMigrateDoesWhatTheFilesSayOrSaysWhyNot(t *testing.T) {
 	refuse("000_first.sql", "CREATE TABLE zero (a)", "higher number")
 	refuse("003_latin.sql", "SELECT 1;\nSELECT 'Caf\xe9'", "line 2 is not UTF-8")
 	refuse("003_loud.SQL", "SELECT 1", "would be left out")
-	refuse("003_mixed.sql", "DELETE FROM lines; PRAGMA foreign_keys = OFF; DROP TABLE accounts",
-		"start a new file")
+	refuse("003_halves.sql", "CREATE TABLE x (a);\n-- Rollback\nDROP TABLE x", "line 2 looks like")
 
 	b.migrate(0, "003_swap", `PRAGMA foreign_keys = OFF; CREATE TABLE other (a);
 		PRAGMA foreign_keys = ON;
@@ -205,7 +204,7 @@ func TestMigrateDoesWhatTheFilesSayOrSaysWhyNot(t *testing.T) {
 
 	write(t, b.migrations, "004_on.sql", "DELETE FROM lines")
 	write(t, b.migrations, "005_off.sql", "PRAGMA foreign_keys = OFF; DROP TABLE accounts")
-	b.want(3, line("migrate --dry-run", b.migrations), "005_off needs another setting")
+	b.want(0, line("migrate --dry-run", b.migrations), "1 database would change")
 
 	// A database without a majority keeps the job from ending, but not the command.
 	d, err := b.node.Describe("acme")

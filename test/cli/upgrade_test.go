@@ -14,7 +14,7 @@ import (
 func TestAnUpgradeGetsPastAMigrationThatIsNowRefused(t *testing.T) {
 	t.Parallel() // it mostly waits
 	const (
-		refused = "DROP TABLE q; PRAGMA foreign_keys = ON; DROP TABLE z;"
+		refused = "DROP TABLE q;\n-- Rollback\nDROP TABLE z;"
 		schema  = "SELECT group_concat(rtrim(sql, char(10))) FROM (SELECT sql FROM sqlite_schema ORDER BY name)"
 	)
 	old := openBooks(t, harness.Start(t, harness.Options{}))

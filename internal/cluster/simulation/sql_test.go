@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"database/sql/driver"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // Submit runs a call: SQL on a system database, and one opaque entry on a tenant's.
@@ -102,6 +104,9 @@ func execute(conn driver.Conn, body []byte) []byte {
 }
 
 func query(conn driver.Conn, s hrana.Stmt) (result string, _ error) {
+	if string(s.SQL) == sqlite.RunMigration {
+		return runMigration(conn, s.Args[0].Bytes)
+	}
 	args := make([]driver.NamedValue, len(s.Args))
 	for i, v := range s.Args {
 		value := map[hrana.ValueType]any{hrana.Integer: v.Int, hrana.Text: v.Text(),
@@ -131,6 +136,16 @@ func query(conn driver.Conn, s hrana.Stmt) (result string, _ error) {
 	}
 	changes, err := rowsOf(conn, "SELECT changes()", nil)
 	return fmt.Sprintf(`{"rows":[%s],"affected_row_count":%d}`, strings.Join(encoded, ","), changes[0][0]), err
+}
+
+// runMigration stands in for the binding's statement, which stock SQLite lacks.
+func runMigration(conn driver.Conn, text []byte) (result string, _ error) {
+	var m sqlite.Migration
+	err := json.Unmarshal(text, &m)
+	for i := 0; err == nil && i < len(m.Steps); i++ {
+		result, err = query(conn, hrana.Stmt{SQL: []byte(m.Steps[i].SQL)})
+	}
+	return result, err
 }
 
 func rowsOf(conn driver.Conn, sql string, args []driver.NamedValue) (all [][]driver.Value, _ error) {

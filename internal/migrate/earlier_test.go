@@ -16,14 +16,21 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
+// These tests are of the earlier rules.
+
+func (m Migration) asEarlier() (script, error) {
+	s := m.read(parseEarlier)
+	return s, s.check()
+}
+
 const dropsOnBothSides = "DROP TABLE parent; PRAGMA foreign_keys = ON; DROP TABLE scratch"
 
 func TestALaterPragmaDoesNotLetAnEarlierDropCascade(t *testing.T) {
-	if err := (Migration{"m", dropsOnBothSides}).Check(); !errors.Is(err, cluster.ErrInvalid) {
+	if _, err := (Migration{"m", dropsOnBothSides}).accept(false); !errors.Is(err, cluster.ErrInvalid) {
 		t.Errorf("in one file: %v", err)
 	}
-	guarded, _ := Migration{"a", "DROP TABLE parent"}.parse()
-	chosen, _ := Migration{"b", "PRAGMA foreign_keys = ON; DROP TABLE scratch"}.parse()
+	guarded, _ := Migration{"a", "DROP TABLE parent"}.asEarlier()
+	chosen, _ := Migration{"b", "PRAGMA foreign_keys = ON; DROP TABLE scratch"}.asEarlier()
 	for _, scripts := range [][]script{{guarded, chosen}, {chosen, guarded}} {
 		if _, covered := transaction(scripts...); covered != 1 {
 			t.Errorf("a dry run has both in one transaction")
@@ -32,7 +39,7 @@ func TestALaterPragmaDoesNotLetAnEarlierDropCascade(t *testing.T) {
 }
 
 func TestAnAcceptedMigrationThatIsNowInvalidStopsOnlyThoseThatLackIt(t *testing.T) {
-	s := Migration{"m", dropsOnBothSides}.stored()
+	s := Migration{"m", dropsOnBothSides}.read(parseEarlier)
 	apply := func(ledger map[string]string) error {
 		return new(Migrator).apply(context.Background(), directory.Entry{}, s, ledger, nil)
 	}
@@ -78,7 +85,7 @@ func FuzzMigration(f *testing.F) {
 		for _, choice := range choices {
 			sql = fuzzedStatements[int(choice)%len(fuzzedStatements)] + ";" + sql
 		}
-		s, err := Migration{"m", sql}.parse()
+		s, err := Migration{"m", sql}.asEarlier()
 		if err != nil {
 			return
 		}
@@ -159,8 +166,8 @@ func children(conn *sqlite.Conn) string {
 }
 
 func TestWhatAFileHasSetEndsWithIt(t *testing.T) {
-	first, _ := Migration{"a", "PRAGMA ignore_check_constraints = ON"}.parse()
-	second, _ := Migration{"b", "CREATE TABLE fresh(a CHECK (a)); INSERT INTO fresh VALUES (0)"}.parse()
+	first, _ := Migration{"a", "PRAGMA ignore_check_constraints = ON"}.asEarlier()
+	second, _ := Migration{"b", "CREATE TABLE fresh(a CHECK (a)); INSERT INTO fresh VALUES (0)"}.asEarlier()
 	node := family(t)
 	node.SetAccess(sqlite.System)
 	steps, _ := transaction(first, second)

@@ -9,8 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// A node sees one statement at a time, and must guess whether a DROP TABLE is part of a rebuild.
-// A migration is read whole, so there it is known.
+// The earlier rules (earlier.go) tell a rebuild by the shape of its SQL.
 
 // A dropKind says what becomes of a table that is dropped or emptied.
 type dropKind int
@@ -30,12 +29,13 @@ const (
 
 // classifyDrops returns the kind of each statement. That of one which neither drops nor empties a
 // table means nothing.
-func classifyDrops(statements []string) []dropKind {
+func classifyDrops(statements []statement) []dropKind {
 	kinds := make([]dropKind, len(statements))
 	droppedAt, emptiedAt := map[string][]int{}, map[string][]int{}
 	origins := map[string]dropKind{} // what a drop of each name would be
 	copied := map[string]bool{}
-	for i, statement := range statements {
+	for i, next := range statements {
+		statement := next.sql
 		words := sqlite.Outline(statement, 12)
 		var taken, filled string
 		switch to := slices.Index(words, "RENAME") + 1; {
@@ -123,10 +123,6 @@ const (
 	endGuards     = `UPDATE libsql_flotilla_migrations SET applied_at = datetime('now') WHERE name = '%s'`
 )
 
-func starts(words []string, prefix ...string) bool {
-	return slices.Equal(words[:min(len(words), len(prefix))], prefix)
-}
-
 // tableName reads [IF [NOT] EXISTS] [schema.]name.
 func tableName(words []string) string {
 	if starts(words, "IF", "EXISTS") || starts(words, "IF", "NOT", "EXISTS") {
@@ -139,11 +135,4 @@ func tableName(words []string) string {
 		return words[0]
 	}
 	return ""
-}
-
-// onlyInserts reports a statement that sets off no action of a foreign key, unless by a trigger.
-func onlyInserts(statement string) bool {
-	words := sqlite.Outline(statement, math.MaxInt)
-	return starts(words, "INSERT") && !starts(words, "INSERT", "OR", "REPLACE") &&
-		!slices.Contains(words, "UPDATE")
 }

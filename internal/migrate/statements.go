@@ -1,0 +1,103 @@
+package migrate
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// A statement is one of a file's upward half.
+type statement struct {
+	sql           string
+	outline       string // its first words, as sqlite.Outline gives them
+	line          int
+	inTransaction bool // under the file's own tool
+}
+
+func split(sql string) ([]string, error) {
+	statements, rest := sqlite.Split(sql)
+	if last, open := sqlite.Split(rest + "\n;"); open != "" {
+		return nil, errors.New("it ends inside a quote, a comment or a trigger")
+	} else if len(last) > 0 {
+		statements = append(statements, rest) // the last needs no semicolon
+	}
+	return statements, nil
+}
+
+// statements leaves out BEGIN and COMMIT where a tool leaves transactions to the file. Ours stands for those.
+func (u upward) statements() (all []statement, _ error) {
+	for _, section := range u.sections {
+		statements, err := split(section.sql)
+		if err != nil {
+			return nil, err
+		}
+		mayBegin, inTransaction := u.byTool && section.outermost, !section.outermost
+		text, at := []byte(section.sql), 0
+		for _, sql := range statements {
+			start, end := sqlite.Cut(text[at:])
+			switch outline := strings.Join(sqlite.Outline(sql, 12), " "); {
+			case mayBegin && !inTransaction && begins.MatchString(outline):
+				inTransaction = true
+			case mayBegin && inTransaction && commits.MatchString(outline):
+				inTransaction = false
+			default:
+				all = append(all, statement{sql, outline, section.lineAt(at + start), inTransaction})
+			}
+			at += end
+		}
+		if mayBegin && inTransaction {
+			return nil, errors.New("it begins a transaction that it does not commit")
+		}
+	}
+	return all, nil
+}
+
+// check refuses what could leave the migration's transaction, or abuse its rights.
+func (s statement) check() error {
+	action, _ := sqlite.SavepointOf(s.sql)
+	if verb := controlsTransaction.FindString(s.outline); verb != "" && action == sqlite.NoSavepoint {
+		return errors.New("it already runs in a transaction, so it cannot hold " + verb + adviceFor(verb))
+	}
+	// It runs in the same call as the ledger's statements.
+	if sqlite.MentionsReserved([]byte(s.sql)) {
+		return errors.New("it cannot use a name that starts with libsql_flotilla or _flotilla")
+	}
+	return nil
+}
+
+// savepoints are those that a file has open, outermost first.
+type savepoints []string
+
+func (open *savepoints) follow(statement string) {
+	action, name := sqlite.SavepointOf(statement)
+	named := len(*open) - 1
+	for named >= 0 && (*open)[named] != name {
+		named--
+	}
+	switch {
+	case action == sqlite.SetsSavepoint:
+		*open = append(*open, name)
+	case action == sqlite.ReleasesSavepoint && named >= 0:
+		*open = (*open)[:named]
+	case action == sqlite.RollsBackToSavepoint && named >= 0:
+		*open = (*open)[:named+1]
+	}
+}
+
+// setting reads a statement that sets foreign keys.
+func (open savepoints) setting(outline string) (on bool, _ error) {
+	if len(open) > 0 {
+		return false, errors.New("SQLite would ignore its PRAGMA foreign_keys inside a savepoint")
+	}
+	var value string
+	if match := plainSetting.FindStringSubmatch(outline); match != nil {
+		value = match[1] + match[2]
+	}
+	on = slices.Contains([]string{"ON", "YES", "TRUE", "1"}, value)
+	if !on && !slices.Contains([]string{"OFF", "NO", "FALSE", "0"}, value) {
+		return false, errors.New("set foreign keys with PRAGMA foreign_keys = ON or OFF, and nothing more")
+	}
+	return on, nil
+}

@@ -1,0 +1,167 @@
+package sqlite
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+)
+
+// SQL cannot set foreign keys inside a transaction, but the binding can. So a migration comes to it
+// whole, and each statement gets the setting that its file asks for. See journal/decisions/migration-rules.md.
+
+// RunMigration is a statement for System access, inside a transaction that writes. Its argument is a
+// Migration in JSON. After an error, the transaction must be rolled back.
+const RunMigration = ReservedPrefix + "_migrate ?"
+
+// A Migration is the statements of one file.
+type Migration struct {
+	Steps []Step `json:"steps"`
+	// ChecksKeys makes it fail if it adds a violation of a foreign key.
+	ChecksKeys bool `json:"checks_keys,omitempty"`
+}
+
+// Actions says what becomes of the actions of foreign keys, such as ON DELETE CASCADE.
+type Actions uint8
+
+// The numbers travel between nodes.
+const (
+	RefuseActions Actions = iota // the statement fails if they would make a difference to any row
+	RunActions
+	SkipActions
+)
+
+// A Step is one statement of a Migration.
+type Step struct {
+	SQL     string  `json:"sql"`
+	Line    int     `json:"line"`
+	Actions Actions `json:"actions,omitempty"`
+	// Defers lets it violate foreign keys until the end of its Migration, as SkipActions always does.
+	Defers bool `json:"defers,omitempty"`
+}
+
+// compileMigration returns a stand-in for RunMigration, which has its parameter.
+func compileMigration(c *Conn) (*Stmt, error) {
+	s, _, err := c.prepare([]byte("SELECT ?"))
+	if err == nil {
+		s.verb, s.readOnly = migration, false
+	}
+	return s, err
+}
+
+// A migrating connection is running a Migration.
+type migrating struct{ *Conn }
+
+func (c migrating) run(args []Value) (err error) {
+	var m Migration
+	if len(args) != 1 || json.Unmarshal(args[0].Bytes, &m) != nil || !c.Writing() {
+		return result.Refused("a migration needs its steps, and a transaction that writes")
+	}
+	var before schema.Violations
+	if m.ChecksKeys {
+		if before, err = c.Schema().Violations(); err != nil {
+			return err
+		}
+	}
+	for _, step := range m.Steps {
+		if err := c.runStep(step); err != nil {
+			return atLine(err, step.Line)
+		}
+	}
+	if !m.ChecksKeys {
+		return nil
+	}
+	after, err := c.Schema().Violations()
+	if err != nil {
+		return err
+	}
+	// This clears SQLite's own count, which has missed the statements that ran without foreign keys.
+	return cmp.Or(after.Beyond(before), c.runAll("PRAGMA defer_foreign_keys = OFF"))
+}
+
+// atLine leaves alone the errors that callers compare.
+func atLine(err error, line int) error {
+	if e, ok := err.(*Error); ok && (e.Code == result.CodeError || e.Code == result.CodeConstraint) {
+		return &Error{Code: e.Code, Message: fmt.Sprintf("line %d: %s", line, e.Message)}
+	}
+	return err
+}
+
+func (c migrating) runStep(step Step) (err error) {
+	if step.Actions == SkipActions {
+		return c.exec(step.SQL, false)
+	}
+	mayAct, err := c.Schema().MaySetOffAction(step.SQL)
+	if err != nil {
+		return err
+	} else if !mayAct {
+		return c.exec(step.SQL, !step.Defers)
+	}
+	deferred, err := c.number("PRAGMA defer_foreign_keys")
+	if err == nil && step.Defers && deferred == 0 {
+		err = c.set("PRAGMA defer_foreign_keys = ON")
+		defer func() {
+			if err == nil { // or else the rollback ends it
+				err = c.set("PRAGMA defer_foreign_keys = OFF")
+			}
+		}()
+	}
+	switch {
+	case err != nil:
+		return err
+	case step.Actions == RunActions:
+		return c.exec(step.SQL, true)
+	}
+	return c.execEitherWay(step.SQL)
+}
+
+func (c migrating) exec(sql string, foreignKeys bool) error {
+	defer c.setOption(enforceForeignKeys, foreignKeys)()
+	s, err := c.compileOnly([]byte(sql))
+	if err != nil {
+		return err
+	}
+	return s.Exec()
+}
+
+var errIndirect = errors.New("the statement has changed rows that it does not name")
+
+// execEitherWay runs a statement, and fails unless it does the same with foreign keys on and off.
+// SQLite counts an action's rows together with those of triggers, so if there are any it runs both ways.
+func (c migrating) execEitherWay(sql string) error {
+	rowid, changes := c.c.last_rowid, c.c.changes
+	var rows int64
+	counting := func(foreignKeys bool) error {
+		before := c.c.total_changes
+		err := c.exec(sql, foreignKeys)
+		rows = int64(c.c.total_changes - before)
+		return err
+	}
+	var withKeys schema.References
+	err := c.atomically(func() (err error) {
+		total := c.c.total_changes
+		if err := counting(true); err != nil || rows == c.Changes() {
+			return err
+		}
+		withKeys, err = c.Schema().References()
+		c.c.last_rowid, c.c.changes, c.c.total_changes = rowid, changes, total
+		return cmp.Or(err, errIndirect)
+	})
+	if err != errIndirect {
+		return err
+	} else if c.Autocommit() {
+		return cmp.Or(c.fault, error(errRolledBack))
+	}
+	rowsWithKeys := rows
+	if err := counting(false); err != nil {
+		return err
+	}
+	without, err := c.Schema().References()
+	if key := withKeys.Difference(without); err == nil && (key != "" || rows != rowsWithKeys) {
+		return schema.UnaskedAction(cmp.Or(key, "a foreign key"))
+	}
+	return err
+}
