@@ -18,7 +18,7 @@ func newDBCommand() *cobra.Command {
 	r := newRemote(cmd)
 	cmd.AddCommand(dbCreate(r), dbList(r), dbImport(r), dbRestore(r), dbUndelete(r), dbErase(r))
 	for _, sub := range []*cobra.Command{
-		dbDescribe(r), dbExport(r), dbVerify(r), dbDelete(r), dbRevoke(r), dbLimit(r), dbRescue(r),
+		dbDescribe(r), dbExport(r), dbVerify(r), dbDelete(r), dbRevoke(r), dbLimit(r), r.provingSecret(dbRescue(r)),
 		dbToken(r), dbFork(r), dbHistory(r), dbMove(r), dbUsage(r), dbSuspend(r), dbResume(r),
 	} {
 		sub.ValidArgsFunction = r.complete(r.databaseNames)

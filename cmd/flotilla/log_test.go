@@ -18,7 +18,7 @@ func TestALibrarysLogGoesThroughTheQueue(t *testing.T) {
 	reader, stalled := io.Pipe()
 	cmd := new(cobra.Command)
 	cmd.SetErr(stalled)
-	if _, err := (&logFlags{"info", "text"}).open(cmd, "n1"); err != nil {
+	if _, _, err := (&logFlags{"info", "text"}).open(cmd, "n1"); err != nil {
 		t.Fatal(err)
 	}
 	log.Print("from a library")

@@ -17,7 +17,7 @@ func newNodeCommand() *cobra.Command {
 	cmd := newGroupCommand("node", "List, drain and remove nodes",
 		"  flotilla node list\n  flotilla node remove n6")
 	r := newRemote(cmd)
-	cmd.AddCommand(nodeList(r), nodeDrain(r), nodeRemove(r), nodeConfirm(r))
+	cmd.AddCommand(nodeList(r), nodeDrain(r), nodeRemove(r), r.provingSecret(nodeConfirm(r)))
 	return cmd
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/client"
 )
 
@@ -29,6 +30,7 @@ const (
 // runs, a client and somewhere to print.
 type remote struct {
 	url, token, caFile string
+	secretFile         string
 	timeout, maxTime   time.Duration
 	json               bool
 
@@ -53,6 +55,13 @@ func newRemote(cmd *cobra.Command) *remote {
 	// entry.
 	flags.BoolVar(&r.json, "json", false, "print JSON")
 	return r
+}
+
+// provingSecret gives a command the flag that it needs at a node that is out of touch.
+func (r *remote) provingSecret(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().StringVar(&r.secretFile, "secret-file", "",
+		"the cluster's secret `file`, if the node reaches neither half of its cell nor the root; it is not sent")
+	return cmd
 }
 
 // trusting returns a client's TLS settings for the authority in a file, or nil for the system's.
@@ -80,6 +89,11 @@ func (r *remote) connect() error {
 		return usageErrorf("--timeout and --max-time must be positive")
 	}
 	o := client.Options{Token: r.token, TLS: config, Timeout: r.timeout}
+	if r.secretFile != "" {
+		if o.Secret, err = auth.LoadSecret(r.secretFile); err != nil {
+			return err
+		}
+	}
 	if r.Client, err = client.New(r.url, o); err != nil {
 		return usageErrorf("--url: %w", err)
 	}

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -27,26 +29,39 @@ func scopesFor(pattern string) []auth.Scope {
 	return nil
 }
 
-// recovery lists the requests that a node serves even if it is out of touch: those that show that it is, and
-// those that end it. They then need a token that is not [auth.Issued], whose revocation must reach every node.
-var recovery = []string{
-	"GET /v1/status", "GET /metrics", "POST /v1/cluster/init", "POST /v1/nodes/{node}/confirm",
-	"POST /v1/rescue", "POST /v1/databases/{name}/rescue", "GET /v1/databases/{name}/id", "GET /v1/deadline",
-}
+// A node that is out of touch serves only the requests that show that it is, and those that end it. They need a
+// token that is not [auth.Issued], whose revocation must reach every node. A restored disk may have lost even that
+// one, so those that would put tenants' data back into service need the secret too.
+var (
+	diagnosis = []string{
+		"GET /v1/status", "GET /metrics", "POST /v1/cluster/init", "GET /v1/databases/{name}/id", "GET /v1/deadline",
+	}
+	recovery = []string{"POST /v1/nodes/{node}/confirm", "POST /v1/rescue", "POST /v1/databases/{name}/rescue"}
+)
 
-const outOfTouch = "this node reaches neither half of its cell nor the root, so it cannot tell whether the token " +
-	"has been revoked; use another node. `flotilla status`, `flotilla node confirm` and `flotilla db rescue` still work here"
+const (
+	cannotTell = "this node reaches neither half of its cell nor the root, so it cannot tell whether the token has been revoked"
+	outOfTouch = cannotTell + "; use another node. `flotilla status`, and with --secret-file `flotilla node confirm` and " +
+		"`flotilla db rescue`, still work here"
+)
+
+func tokenOf(r *http.Request) string { return admission.Bearer(r.Header.Get("Authorization")) }
 
 func (s *Server) authorizeAdmin(r *http.Request) (admission.Holder, *admission.Problem) {
-	token := admission.Bearer(r.Header.Get("Authorization"))
-	who, aware, p := s.controller.AuthorizeAdmin(token, scopesFor(r.Pattern))
-	if p != nil || !s.controller.Secure() {
+	who, aware, p := s.controller.AuthorizeAdmin(tokenOf(r), scopesFor(r.Pattern))
+	switch {
+	case p != nil || !s.controller.Secure():
 		return who, p
-	}
-	if aware != auth.Current && auth.Issued(who.TokenID) {
+	case aware != auth.Current && auth.Issued(who.TokenID):
 		return who, admission.NotApplied.Because(outOfTouch + ", with a token from `flotilla token --admin`")
-	}
-	if slices.Contains(recovery, r.Pattern) {
+	case slices.Contains(diagnosis, r.Pattern):
+		return who, nil
+	case slices.Contains(recovery, r.Pattern):
+		// The endpoint sees to it that the deadline has not passed.
+		if aware < auth.Unconfirmed && !s.o.Secret.Proves(r.Header.Get(auth.ProofHeader), r.URL.Query().Get("deadline")) {
+			p = admission.Forbidden.Because(cannotTell + ". Show that you have the cluster's secret: give the command " +
+				"--secret-file, or set FLOTILLA_SECRET_FILE")
+		}
 		return who, p
 	}
 	if err := s.o.Cluster.Joined(); err != nil {
@@ -58,14 +73,58 @@ func (s *Server) authorizeAdmin(r *http.Request) (admission.Holder, *admission.P
 	return who, p
 }
 
-// guarded checks the token and the name in a pattern's {database}, and audits acts. A stranger's
-// attempts are only counted, or anyone could flood the log.
+// A caller is who makes an administrative request. Its token is judged as the request arrives, again once that
+// has its turn and its body, and for as long as a file travels. It belongs to the request's goroutine.
+type caller struct {
+	server     *Server
+	who        admission.Holder
+	authorized time.Time
+	act        *admission.Act // nil if the request only looks
+}
+
+type callerKey struct{}
+
+// callerOf is for requests that have passed [Server.guarded].
+func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
+
+// seesRows reports whether the caller may be shown text that a tenant or SQLite wrote.
+func (c *caller) seesRows() bool { return c.who.Scope == "" }
+
+// judge returns why the request may not go on, if there is a reason. It asks other nodes once a second at most.
+func (c *caller) judge(r *http.Request) (p *admission.Problem) {
+	if time.Since(c.authorized) < time.Second {
+		return c.server.controller.Verify(tokenOf(r))
+	}
+	if _, p = c.server.authorizeAdmin(r); p == nil {
+		c.authorized = time.Now()
+	}
+	return p
+}
+
+// A refusal is a Problem on its way through code that knows only errors.
+type refusal struct{ *admission.Problem }
+
+func (r refusal) Error() string { return r.Message }
+
+// standing is [caller.judge] for such code.
+func standing(r *http.Request) error {
+	if p := callerOf(r).judge(r); p != nil {
+		return refusal{p}
+	}
+	return nil
+}
+
+// guarded checks the token and the name in a pattern's {database}, and audits acts. The attempts of strangers
+// and tenants are only counted, or they could flood the log. next must have [inForce] in it.
 func (s *Server) guarded(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		who, p := s.authorizeAdmin(r)
-		stranger := p != nil && p.Status == http.StatusUnauthorized
+		stranger := p != nil && who == admission.Holder{}
 		if name := r.PathValue("database"); p == nil && name != "" {
 			p = admission.CheckName(name)
+		}
+		if p == nil && isAct(r) && len(actionOf(r)) > maxAudited {
+			p = admission.BadRequest.Because("the URL can have at most %d bytes", maxAudited)
 		}
 		serve := func(w http.ResponseWriter, r *http.Request) {
 			if p != nil {
@@ -75,10 +134,29 @@ func (s *Server) guarded(next http.HandlerFunc) http.HandlerFunc {
 			trust(r, true)
 			next(w, r)
 		}
-		if stranger || !isAct(r) {
+		c := &caller{server: s, who: who, authorized: time.Now()}
+		if r = r.WithContext(context.WithValue(r.Context(), callerKey{}, c)); stranger || !isAct(r) {
 			serve(w, r)
 		} else {
-			s.audited(who, w, r, serve)
+			c.audited(w, r, serve)
 		}
+	}
+}
+
+// inForce is the last step before a request takes effect. It judges the token again, and logs an act.
+func inForce(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		c := callerOf(r)
+		if p := c.judge(r); p != nil {
+			trust(r, false)
+			fail(w, r, p)
+			return
+		}
+		if c.act != nil {
+			logged := make(chan struct{})
+			c.act.Begin(func() { close(logged) })
+			<-logged
+		}
+		next(w, r)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
@@ -147,7 +148,8 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 		fail(w, r, problemOf(err))
 		return
 	}
-	body := bufio.NewReader(&transfer{w: w, body: r.Body})
+	r = r.WithContext(auth.WithStanding(r.Context(), func() error { return standing(r) }))
+	body := bufio.NewReader(&transfer{admin: r, w: w, body: r.Body})
 	var file io.Reader = body
 	switch {
 	case r.ContentLength == 0:
@@ -206,7 +208,7 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	// A proxy may drop the length and end its answer by closing, which a cut looks just like.
 	w.Header().Set("Flotilla-Size", strconv.FormatInt(size, 10))
-	if _, err := io.Copy(&transfer{w: w}, summed); err != nil {
+	if _, err := io.Copy(&transfer{admin: r, w: w}, summed); err != nil {
 		panic(http.ErrAbortHandler) // so that the client cannot take a part for the whole
 	}
 }

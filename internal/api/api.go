@@ -34,6 +34,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
+	"github.com/flotilla-db/flotilla/internal/logging"
 	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
@@ -80,6 +81,7 @@ type Options struct {
 	// PingInterval is how often a WebSocket's client and its token are checked.
 	PingInterval time.Duration
 
+	Audit      *logging.Audit // may be nil
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	Gatherer   prometheus.Gatherer // for /metrics
@@ -136,7 +138,7 @@ func New(o Options) (*Server, error) {
 	}
 	s.serveSpool()
 	s.controller = admission.New(admission.Options{
-		Fetch: s.fetchSpooled, Router: o.Router, Cluster: o.Cluster, Verifier: verifier, Logger: o.Logger,
+		Fetch: s.fetchSpooled, Router: o.Router, Cluster: o.Cluster, Verifier: verifier, Audit: o.Audit,
 		MaxBody: o.MaxBody, Budget: o.Budget, Memory: machine.Account, Registerer: o.Registerer,
 	})
 	s.tracker = workaround.New(workaround.Options{

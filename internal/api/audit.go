@@ -1,9 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
-	"context"
-	"fmt"
+	"encoding/json"
 	"net/http"
 	"regexp"
 	"strings"
@@ -16,44 +16,108 @@ func isAct(r *http.Request) bool {
 	return !strings.HasPrefix(r.Pattern, "GET ") || len(scopesFor(r.Pattern)) == 0
 }
 
-// An act is an administrative request on its way to the audit log. It notes the status of its answer.
-type act struct {
+// A statusWriter notes the status of an answer.
+type statusWriter struct {
 	http.ResponseWriter
-	status     int
-	attributes []any
+	status int
 }
 
-func (a *act) WriteHeader(status int) {
-	a.status = status
-	a.ResponseWriter.WriteHeader(status)
+func (w *statusWriter) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
 }
 
 // Unwrap is for http.ResponseController.
-func (a *act) Unwrap() http.ResponseWriter { return a.ResponseWriter }
-
-type actKey struct{}
+func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // annotate adds attributes to the audit line of a request.
 func annotate(r *http.Request, attributes ...any) {
-	if a, ok := r.Context().Value(actKey{}).(*act); ok {
-		a.attributes = append(a.attributes, attributes...)
+	if act := callerOf(r).act; act != nil {
+		act.Annotate(attributes...)
 	}
 }
 
-// misplacedToken finds a JWT that was put into a URL, as in place of its id.
-var misplacedToken = regexp.MustCompile(`eyJ[\w-]*\.[\w.-]*`)
+// maxAudited bounds a field of an audit line. An act with a longer URL is refused, or its line would not show all
+// that it asked for.
+const maxAudited = 8 << 10
 
-// audited serves a request, and then logs it. A handler that panics has broken its answer off.
-func (s *Server) audited(who admission.Holder, w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
-	a, outcome := &act{ResponseWriter: w}, any("aborted")
-	if name := cmp.Or(r.PathValue("database"), r.PathValue("name")); admission.CheckName(name) == nil &&
-		strings.HasPrefix(r.URL.Path, "/v1/databases/") {
-		a.attributes = []any{"database", name}
+var (
+	// misplacedToken finds a JWT that was put into a URL, as in place of its id.
+	misplacedToken = regexp.MustCompile(`eyJ[\w-]*\.[\w.-]*`)
+	urlPassword    = regexp.MustCompile(`://.*@`)
+)
+
+func forAudit(text string) string {
+	return misplacedToken.ReplaceAllString(text[:min(len(text), maxAudited)], "TOKEN")
+}
+
+// actionOf returns a request's method and URL, in the one spelling that has no needless escapes.
+func actionOf(r *http.Request) string {
+	u := *r.URL
+	u.RawPath, u.RawQuery = "", u.Query().Encode()
+	return r.Method + " " + u.RequestURI()
+}
+
+// wishes are the fields of requests' bodies that say what is done, and to what. SQL is none of them.
+type wishes struct {
+	Database        string      `json:"database,omitempty"`
+	Name            string      `json:"name,omitempty"`
+	Only            []string    `json:"only,omitempty"`
+	Node            string      `json:"node,omitempty"`
+	Lost            []string    `json:"lost,omitempty"`
+	WithoutBackup   bool        `json:"without_backup,omitempty"`
+	URL             string      `json:"url,omitempty"`
+	Keep            string      `json:"keep,omitempty"`
+	From            string      `json:"from,omitempty"`
+	At              string      `json:"at,omitempty"`
+	BeforeMigration string      `json:"before_migration,omitempty"`
+	Undo            bool        `json:"undo,omitempty"`
+	DryRun          bool        `json:"dry_run,omitempty"`
+	MaxSize         json.Number `json:"max_size,omitempty"`
+	WritesOnly      bool        `json:"writes_only,omitempty"`
+	ReadOnly        bool        `json:"read_only,omitempty"`
+	Cell            json.Number `json:"cell,omitempty"`
+	Weight          json.Number `json:"weight,omitempty"`
+	Migrations      []named     `json:"migrations,omitempty"`
+}
+
+// auditBody decodes a body as its endpoint will, so that no spelling hides a field.
+func auditBody(r *http.Request, body []byte) {
+	act := callerOf(r).act
+	if act == nil {
+		return
 	}
-	defer func() {
-		action := fmt.Sprintf("%s %.500s", r.Method, misplacedToken.ReplaceAllString(r.URL.RequestURI(), "TOKEN"))
-		s.controller.Audit(who, r.RemoteAddr, action, append(a.attributes, "outcome", outcome)...)
-	}()
-	serve(a, r.WithContext(context.WithValue(r.Context(), actKey{}, a)))
-	outcome = cmp.Or(a.status, http.StatusOK)
+	var w wishes
+	_ = json.NewDecoder(bytes.NewReader(body)).Decode(&w) // it is for the endpoint to refuse
+	if databaseOf(r) == "" && admission.CheckName(w.Database) == nil {
+		act.Annotate("database", w.Database)
+	}
+	w.Database, w.URL, w.From = "", urlPassword.ReplaceAllString(w.URL, "://"), urlPassword.ReplaceAllString(w.From, "://")
+	if text, _ := json.Marshal(w); len(text) > len("{}") {
+		act.Detail("with", forAudit(string(text)))
+	}
+}
+
+// databaseOf returns the tenant's database that a request's path names, or "".
+func databaseOf(r *http.Request) string {
+	name := r.PathValue("database")
+	if strings.HasPrefix(r.URL.Path, "/v1/databases/") {
+		name = cmp.Or(name, r.PathValue("name"))
+	}
+	if admission.CheckName(name) != nil {
+		return ""
+	}
+	return name
+}
+
+// audited serves a request, and then logs its outcome. A handler that panics has broken its answer off.
+func (c *caller) audited(w http.ResponseWriter, r *http.Request, serve http.HandlerFunc) {
+	c.act = c.server.controller.NewAct(c.who, r.RemoteAddr, forAudit(actionOf(r)))
+	if name := databaseOf(r); name != "" {
+		c.act.Annotate("database", name)
+	}
+	answer, outcome := &statusWriter{ResponseWriter: w}, any("aborted")
+	defer func() { c.act.End(outcome) }()
+	serve(answer, r)
+	outcome = cmp.Or(answer.status, http.StatusOK)
 }

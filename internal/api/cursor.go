@@ -38,8 +38,8 @@ func (s *Server) fetchSpooled(ctx context.Context, rows hrana.Spooled) (file io.
 
 // streamCursor sends a response that has spooled rows, for as long as the client keeps reading. Only its last line goes
 // through last, which takes any write for the end of the response.
-func (s *Server) streamCursor(w, last http.ResponseWriter, r *http.Request, body []byte) {
-	entries := admission.ReadEntries(r.Context(), body, s.fetchSpooled)
+func (s *Server) streamCursor(w, last http.ResponseWriter, r *http.Request, grant admission.Grant, body []byte) {
+	entries := admission.ReadEntries(r.Context(), body, s.fetchSpooled).While(s.controller.Standing(grant))
 	defer entries.Close()
 	w.Header()["Content-Type"] = contentTypeJSON
 	out := bufio.NewWriterSize(&transfer{w: w}, 64<<10)

@@ -26,7 +26,7 @@ func (a admin) checkDeadline(r *http.Request) error {
 	return a.cluster.CheckDeadline(r.Context(), query.Get("deadline"))
 }
 
-// inTime gives a deadline to an endpoint that knows of none. It does not cover the body.
+// inTime gives a deadline to an endpoint that knows of none.
 func (a admin) inTime(serve Endpoint) Endpoint {
 	return func(r *http.Request) (int, any, error) {
 		if err := a.checkDeadline(r); err != nil {

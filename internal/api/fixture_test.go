@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // routerFunc answers each call on a goroutine of its own, as a leader elsewhere would.
@@ -33,9 +34,11 @@ type fakeCluster struct {
 	Cluster
 	files sync.Map
 	err   error // of Delete
+	known auth.Revocations
 }
 
-func (*fakeCluster) KnownRevocations() *auth.Revocations             { return new(auth.Revocations) }
+func (c *fakeCluster) KnownRevocations() *auth.Revocations           { return &c.known }
+func (*fakeCluster) Allows(format.Version) bool                      { return true }
 func (*fakeCluster) LearnRevocations(context.Context) auth.Awareness { return auth.Current }
 
 func (*fakeCluster) HTTPAddress(node string) string { return node + ":8080" }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"strconv"
@@ -56,9 +57,11 @@ func failMethod(w http.ResponseWriter, r *http.Request, allowed string) {
 
 // transfer carries a file of any size, for as long as the client keeps it moving.
 type transfer struct {
-	w    http.ResponseWriter
-	body io.Reader
-	err  error // what ended the body
+	// admin, if set, is an administrative request whose token must last as long.
+	admin *http.Request
+	w     http.ResponseWriter
+	body  io.Reader
+	err   error // what ended the body
 }
 
 func (t *transfer) Read(p []byte) (n int, err error) {
@@ -66,13 +69,24 @@ func (t *transfer) Read(p []byte) (n int, err error) {
 	if t.err == nil {
 		t.extend(http.NewResponseController(t.w).SetReadDeadline)
 		n, t.err = t.body.Read(p)
+		t.err = cmp.Or(t.standing(), t.err)
 	}
 	return n, t.err
 }
 
 func (t *transfer) Write(p []byte) (int, error) {
+	if err := t.standing(); err != nil {
+		return 0, err
+	}
 	t.extend(http.NewResponseController(t.w).SetWriteDeadline)
 	return t.w.Write(p)
+}
+
+func (t *transfer) standing() error {
+	if t.admin == nil {
+		return nil
+	}
+	return standing(t.admin)
 }
 
 func (t *transfer) extend(set func(time.Time) error) {

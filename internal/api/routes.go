@@ -1,9 +1,12 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -32,14 +35,22 @@ func (s *Server) routes() *http.ServeMux {
 		mux.Handle("GET /{$}", s.o.Console)
 		mux.Handle("GET /console/", s.o.Console)
 	}
+	for pattern, handler := range s.administration() {
+		mux.Handle(pattern, handler)
+	}
+	return mux
+}
 
-	guard := func(pattern string, h http.HandlerFunc) { mux.Handle(pattern, s.guarded(h)) }
+// administration returns the routes that need a token, by pattern.
+func (s *Server) administration() map[string]http.Handler {
+	handlers := map[string]http.Handler{}
+	guard := func(pattern string, h http.HandlerFunc) { handlers[pattern] = s.guarded(h) }
 	a := admin{cluster: s.o.Cluster, scheme: "http"}
 	if s.o.CertFile != "" {
 		a.scheme = "https"
 	}
-	guard("PUT /v1/databases/{database}", a.create) // the cluster has queues for these
-	guard("GET /v1/databases/{database}/export", throttle(a.export))
+	guard("PUT /v1/databases/{database}", inForce(a.create)) // the cluster has queues for these
+	guard("GET /v1/databases/{database}/export", throttle(inForce(a.export)))
 	guard("POST /v1/databases/{database}/tokens", throttle(serveJSON(s.issueToken)))
 	guard("POST /v1/tokens", throttle(serveJSON(s.createToken)))
 	endpoints := a.endpoints()
@@ -57,12 +68,12 @@ func (s *Server) routes() *http.ServeMux {
 		guard(pattern, throttle(serveJSON(a.inTime(endpoint))))
 	}
 	if s.o.Gatherer != nil {
-		guard("GET /metrics", promhttp.HandlerFor(s.o.Gatherer, promhttp.HandlerOpts{}).ServeHTTP)
+		guard("GET /metrics", inForce(promhttp.HandlerFor(s.o.Gatherer, promhttp.HandlerOpts{}).ServeHTTP))
 	}
-	guard("GET /debug/pprof/", pprof.Index)
-	guard("GET /debug/pprof/profile", pprof.Profile)
-	guard("GET /debug/pprof/trace", pprof.Trace)
-	return mux
+	guard("GET /debug/pprof/", inForce(pprof.Index))
+	guard("GET /debug/pprof/profile", inForce(pprof.Profile))
+	guard("GET /debug/pprof/trace", inForce(pprof.Trace))
+	return handlers
 }
 
 func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
@@ -97,16 +108,28 @@ func (s *Server) serveUnknown(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// serveJSON reads the whole body first. Its sender decides when that comes, and what it says.
 func serveJSON(endpoint Endpoint) http.HandlerFunc {
+	serve := inForce(func(w http.ResponseWriter, r *http.Request) {
+		status, body, err := endpoint(r)
+		finish(w, r, status, body, err)
+	})
 	return func(w http.ResponseWriter, r *http.Request) {
+		var body []byte
+		var err error
 		if r.ContentLength > maxAdminBody {
-			fail(w, r, problemOf(&http.MaxBytesError{Limit: maxAdminBody}))
+			err = &http.MaxBytesError{Limit: maxAdminBody}
+		} else if isAct(r) {
+			body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBody))
+		}
+		if err != nil {
+			fail(w, r, problemOf(fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err)))
 			return
 		}
-		limited := *r
-		limited.Body = http.MaxBytesReader(w, r.Body, maxAdminBody)
-		status, body, err := endpoint(&limited)
-		finish(w, r, status, body, err)
+		auditBody(r, body)
+		whole := *r
+		whole.Body = io.NopCloser(bytes.NewReader(body))
+		serve(w, &whole)
 	}
 }
 
@@ -125,6 +148,9 @@ func finish(w http.ResponseWriter, r *http.Request, status int, body any, err er
 
 // problemOf claims that nothing happened only for an error that says so.
 func problemOf(err error) *admission.Problem {
+	if refused, ok := errors.AsType[refusal](err); ok {
+		return refused.Problem
+	}
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return admission.TooLarge.Because("the body can have at most %d bytes", tooLarge.Limit)
 	}

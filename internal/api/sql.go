@@ -101,7 +101,7 @@ func (s *Server) serveCall(
 		trust(r, false) // the token may be revoked, or its database gone
 		fail(w, r, response.Problem)
 	} else if kind == database.Cursor && hrana.HasSpooled(response.Body) {
-		s.streamCursor(w, s.tracker.Writer(w, visit, client), r, response.Body)
+		s.streamCursor(w, s.tracker.Writer(w, visit, client), r, grant, response.Body)
 	} else {
 		respond(s.tracker.Writer(w, visit, client), http.StatusOK, response.Body)
 	}

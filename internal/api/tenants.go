@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
@@ -90,7 +89,7 @@ func (o usageRoutes) usage(r *http.Request) (int, any, error) {
 // queries shows the values in a statement's text only to those who may read the rows.
 func (o usageRoutes) queries(r *http.Request) (int, any, error) {
 	list, err := o.o.Activity.Queries(r.Context())
-	if _, _, p := o.controller.AuthorizeAdmin(admission.Bearer(r.Header.Get("Authorization")), nil); p != nil {
+	if !callerOf(r).seesRows() {
 		for i, q := range list.Queries {
 			list.Queries[i].SQL = sqltext.Redact(q.SQL)
 		}

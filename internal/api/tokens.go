@@ -27,7 +27,7 @@ func (s *Server) revokeToken(r *http.Request) (int, any, error) {
 	}
 	id, ok := auth.ParseID(r.PathValue("id"))
 	if !ok { // it may be a token, and is not repeated
-		return 0, nil, fmt.Errorf(`a token with such an id, as in its claim "jti", is %w`, cluster.ErrNotFound)
+		return 0, nil, fmt.Errorf(`a token with such an id, as in its claim "jti" and with any digits after its dash, is %w`, cluster.ErrNotFound)
 	}
 	return http.StatusOK, map[string]string{"id": id}, s.o.Cluster.RevokeToken(r.Context(), id)
 }
@@ -80,6 +80,9 @@ func (s *Server) createToken(r *http.Request) (int, any, error) {
 }
 
 func (s *Server) sign(r *http.Request, claims auth.Claims, ttl lifetime) (int, any, error) {
+	if err := standing(r); err != nil { // the epoch may have been long in coming
+		return 0, nil, err
+	}
 	token, err := s.o.Secret.Issue(claims, time.Duration(ttl))
 	id := auth.IDOf(token)
 	annotate(r, "made", id)

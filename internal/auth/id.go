@@ -15,8 +15,8 @@ import (
 const EarlierAdmin = "earlier-admin"
 
 // An id is random text, a dash and the token's expiry in Unix seconds, which says how long its
-// revocation must be kept. Those of earlier releases are only the text.
-var idSyntax = regexp.MustCompile(`^[A-Z2-7]{26}(-[1-9][0-9]{0,11})?$`)
+// revocation must be kept. Those of earlier releases are only the text. An expiry of fewer digits has been cut short.
+var idSyntax = regexp.MustCompile(`^[A-Z2-7]{26}(-[1-9][0-9]{9,11})?$`)
 
 func newID(expiry int64) string { return fmt.Sprintf("%.26s-%d", rand.Text(), expiry) }
 
@@ -43,7 +43,7 @@ func ParseID(text string) (id string, ok bool) {
 	if id = strings.ToUpper(strings.TrimSpace(text)); strings.EqualFold(id, EarlierAdmin) {
 		return EarlierAdmin, true
 	}
-	return id, idSyntax.MatchString(id)
+	return id, idSyntax.MatchString(id) && !(Issued(id) && expiryOf(id) == never)
 }
 
 // IDOf returns the id in a token, which it does not verify, or "".

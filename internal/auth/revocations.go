@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 )
 
 // Revoked is the tokens that were revoked one by one. It is never changed in place.
@@ -26,7 +24,7 @@ const (
 	maxIDs = 20_000
 )
 
-// ErrRevoked is for a token that [Revocations.Ends].
+// ErrRevoked is for a token that [Revocations.Revokes].
 var ErrRevoked = errors.New("the token has been revoked")
 
 // ErrTooManyRevoked fails [Revoked.With].
@@ -54,11 +52,6 @@ func (r Revoked) With(id string, now time.Time) (Revoked, error) {
 	return next, nil
 }
 
-// A Digest stands for a token's id where that would be too long. Zero is no token's.
-type Digest uint64
-
-func digestOf(id string) Digest { return Digest(xxh3.HashString(id)) | 1 }
-
 // UnknownFloor is the floor of a node that has yet to learn it.
 const UnknownFloor = -1
 
@@ -81,11 +74,15 @@ const (
 type Revocations struct {
 	floor   atomic.Int64
 	revoked atomic.Pointer[revokedSet]
+	// freshUntil is nil if the knowledge never goes stale.
+	freshUntil atomic.Pointer[time.Time]
+	cutOff     atomic.Bool
 }
 
 type revokedSet struct {
-	digests map[Digest]bool
-	through int64
+	digests      map[Digest]bool
+	through      int64
+	earlierAdmin bool
 }
 
 // SetFloor sets the least epoch of all databases, which stands in for any that is lower.
@@ -96,22 +93,46 @@ func (r *Revocations) Floor() int64 { return r.floor.Load() }
 
 // SetRevoked replaces the tokens that were revoked one by one.
 func (r *Revocations) SetRevoked(revoked Revoked) {
-	set := &revokedSet{make(map[Digest]bool, len(revoked.IDs)), revoked.Through}
+	set := &revokedSet{
+		digests: make(map[Digest]bool, 2*len(revoked.IDs)), through: revoked.Through,
+		earlierAdmin: slices.Contains(revoked.IDs, EarlierAdmin),
+	}
 	for _, id := range revoked.IDs {
-		set.digests[digestOf(id)] = true
+		set.digests[digestOf(id)], set.digests[stemOf(id)] = true, true
 	}
 	r.revoked.Store(set)
 }
 
-// Lists reports whether a token is revoked by its own id.
-func (r *Revocations) Lists(token Digest) bool {
+// Revokes reports whether a token is revoked in any way but by its database's epoch.
+func (r *Revocations) Revokes(t Identity) bool {
 	set := r.revoked.Load()
-	return set != nil && set.digests[token]
+	return set != nil && (set.digests[t.Digest] || set.digests[t.Stem] ||
+		t.EarlierAdmin && set.earlierAdmin || t.ExpiresAt != 0 && t.ExpiresAt <= set.through*1e6)
 }
 
-// Ends reports whether a token is revoked in any way but by its database's epoch.
-func (r *Revocations) Ends(c Claims) bool {
-	set := r.revoked.Load()
-	return set != nil && (set.digests[c.Digest] || c.ExpiresAt <= set.through*1e6 ||
-		c.Admin && len(set.digests) > 0 && expiryOf(c.ID) == never && set.digests[digestOf(EarlierAdmin)])
+// Judge returns [ErrExpired] or [ErrRevoked] if a token has ended by now. Whatever a token sets off asks
+// this as it takes effect. Only a database's leader can add the last way, the epoch.
+func (r *Revocations) Judge(t Identity) error {
+	switch {
+	case t.ExpiresAt != 0 && t.expired(time.Now()):
+		return ErrExpired
+	case r.Revokes(t):
+		return ErrRevoked
+	}
+	return nil
 }
+
+// FreshUntil says for how long tenants' data may be served by what is known.
+func (r *Revocations) FreshUntil(t time.Time) { r.freshUntil.Store(&t) }
+
+// Stale reports whether that time has passed.
+func (r *Revocations) Stale() bool {
+	until := r.freshUntil.Load()
+	return until != nil && time.Until(*until) <= 0
+}
+
+// SetCutOff says whether the node has tried in vain to renew its knowledge, and sees no way to.
+func (r *Revocations) SetCutOff(is bool) { r.cutOff.Store(is) }
+
+// CutOff returns that.
+func (r *Revocations) CutOff() bool { return r.cutOff.Load() }

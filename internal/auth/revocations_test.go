@@ -6,9 +6,7 @@ import (
 	"time"
 )
 
-func claimsOf(id string, expiry int64) Claims {
-	return Claims{ID: id, Digest: digestOf(id), Admin: true, ExpiresAt: expiry * 1e6}
-}
+func adminWith(id string, expiry int64) Identity { return identityOf(id, true, time.Unix(expiry, 0)) }
 
 func knowing(r Revoked) *Revocations {
 	known := new(Revocations)
@@ -22,7 +20,7 @@ func TestATokenIsRevokedByTheIDThatItShows(t *testing.T) {
 	token, other := must(s.Sign(Claims{Admin: true}, time.Hour)), must(s.Sign(Claims{Admin: true}, time.Hour))
 	id, ok := ParseID(strings.ToLower(IDOf(token + "\r\n")))
 	known := knowing(must(Revoked{}.With(id, time.Now())))
-	if !ok || !known.Ends(must(v.Verify(token))) || known.Ends(must(v.Verify(other))) {
+	if !ok || !known.Revokes(must(v.Verify(token)).Identity) || known.Revokes(must(v.Verify(other)).Identity) {
 		t.Errorf("%q revokes the wrong tokens", id)
 	}
 	for _, text := range []string{"", "acme", token, id[1:], id + "-1"} {
@@ -34,9 +32,8 @@ func TestATokenIsRevokedByTheIDThatItShows(t *testing.T) {
 
 func TestTheAdminTokensOfEarlierReleasesEndTogether(t *testing.T) {
 	known, old := knowing(must(Revoked{}.With(EarlierAdmin, time.Now()))), strings.Repeat("A", 26)
-	tenant := claimsOf(old, 100)
-	tenant.Admin = false
-	if !known.Ends(claimsOf(old, 100)) || known.Ends(claimsOf(newID(100), 100)) || known.Ends(tenant) {
+	tenant := identityOf(old, false, time.Unix(100, 0))
+	if !known.Revokes(adminWith(old, 100)) || known.Revokes(adminWith(newID(100), 100)) || known.Revokes(tenant) {
 		t.Error("the wrong tokens have ended")
 	}
 }
@@ -50,11 +47,11 @@ func TestAClockThatIsAheadBringsNoRevokedTokenBack(t *testing.T) {
 	}
 	known := knowing(r)
 	for _, id := range ids {
-		if !known.Ends(claimsOf(id, expiryOf(id))) {
+		if !known.Revokes(adminWith(id, expiryOf(id))) {
 			t.Fatalf("%s works again", id)
 		}
 	}
-	if len(r.IDs) != keptIDs || known.Ends(claimsOf(newID(1100), 1100)) {
+	if len(r.IDs) != keptIDs || known.Revokes(adminWith(newID(1100), 1100)) {
 		t.Errorf("%d are kept, and all through %d are revoked", len(r.IDs), r.Through)
 	}
 }
@@ -69,4 +66,18 @@ func TestTheListOfRevokedTokensIsBounded(t *testing.T) {
 	}
 	must(r.With(r.IDs[0], time.Unix(1000, 0)))
 	must(r.With(newID(3000), time.Unix(2001, 0)))
+}
+
+func TestAPartOfAnIDRevokesItsTokenOrIsRefused(t *testing.T) {
+	s, _ := newSecret(t)
+	for _, token := range []string{must(s.Sign(Claims{Admin: true}, time.Hour)), must(s.Issue(Claims{Admin: true}, time.Hour))} {
+		claims := must(NewVerifier(s).Verify(token))
+		for n := range len(claims.ID) {
+			for _, text := range []string{claims.ID[:n], claims.ID[:n] + "9" + claims.ID[n+1:]} {
+				if id, ok := ParseID(text); ok && !knowing(Revoked{IDs: []string{id}}).Revokes(claims.Identity) {
+					t.Errorf("%s passes for an id, and does not revoke %s", id, claims.ID)
+				}
+			}
+		}
+	}
 }

@@ -29,15 +29,13 @@ var (
 
 // Claims say what a token allows: one database, all of administration, or one scope of it.
 type Claims struct {
-	ID       string // tells this token from all others
-	Digest   Digest // of ID
+	ID string // tells this token from all others
+	Identity
 	Database string
 	ReadOnly bool
 	Admin    bool
 	Scope    Scope
 	Subject  string // who holds it, for the audit log
-	// ExpiresAt is in Unix microseconds.
-	ExpiresAt int64
 	// Epoch is the database's when the cluster made the token, which is good only while that stays
 	// the same. See [NextEpoch].
 	Epoch int64
@@ -162,7 +160,7 @@ func (v *Verifier) Verify(token string) (Claims, error) {
 			return Claims{}, err
 		}
 	}
-	if v.now().UnixMicro() >= c.ExpiresAt {
+	if c.expired(v.now()) {
 		return Claims{}, ErrExpired
 	}
 	if !fresh {
@@ -179,15 +177,14 @@ func (v *Verifier) parse(token string) (Claims, error) {
 		return Claims{}, ErrInvalid
 	}
 	c := Claims{
-		ID:        p.ID,
-		Digest:    digestOf(p.ID),
-		Database:  p.Database,
-		ReadOnly:  p.ReadOnly,
-		Admin:     p.Admin,
-		Scope:     p.Scope,
-		Subject:   p.Subject,
-		ExpiresAt: p.ExpiresAt.UnixMicro(),
-		Epoch:     p.Epoch,
+		ID:       p.ID,
+		Identity: identityOf(p.ID, p.Admin, p.ExpiresAt.Time),
+		Database: p.Database,
+		ReadOnly: p.ReadOnly,
+		Admin:    p.Admin,
+		Scope:    p.Scope,
+		Subject:  p.Subject,
+		Epoch:    p.Epoch,
 	}
 	switch {
 	case c.Database != "" && c.Epoch == 0: // only a clock could tell whether it has been revoked

@@ -78,6 +78,9 @@ func (c *Client) promptly(ctx context.Context, x exchange, in, out any) error {
 		separator = "&"
 	}
 	x.path += separator + "deadline=" + url.QueryEscape(issued.Deadline)
+	if c.secret != nil {
+		x.proof = c.secret.Proof(issued.Deadline)
+	}
 	err := c.callAs(ctx, x, in, out)
 	if Uncertain(err) {
 		select {

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -36,14 +37,17 @@ const (
 // Options configure a Client. The zero value suits an insecure cluster.
 type Options struct {
 	Token string
-	TLS   *tls.Config
+	// Secret, if set, is proved to a node that cannot tell whether the token has been revoked.
+	Secret *auth.Secret
+	TLS    *tls.Config
 	// Timeout is how long a request may go without a byte moving. See [watchdog].
 	Timeout time.Duration
 }
 
 // A Client talks to one node, which answers for the whole cluster. It is safe for concurrent use.
 type Client struct {
-	node transport
+	node   transport
+	secret *auth.Secret
 	// public is the cluster's URL that outlives any node, once a creation has told of one.
 	public atomic.Pointer[string]
 }
@@ -65,7 +69,7 @@ func New(address string, o Options) (*Client, error) {
 	conns := http.DefaultTransport.(*http.Transport).Clone()
 	conns.TLSClientConfig = o.TLS
 	conns.MaxIdleConnsPerHost = conns.MaxIdleConns
-	return &Client{node: transport{
+	return &Client{secret: o.Secret, node: transport{
 		base: strings.TrimRight(address, "/"), token: o.Token,
 		timeout: cmp.Or(o.Timeout, DefaultTimeout),
 		http: &http.Client{

@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
 )
 
 // A transport makes HTTP requests to one node. It knows how they fail, and nothing of the API's routes.
@@ -32,6 +34,7 @@ type exchange struct {
 	size         int64 // of body
 	out          io.Writer
 	mediaType    string // of a successful answer; empty means JSON
+	proof        string // of the secret, if any
 	sized        bool   // nothing in that answer but its size shows that it is whole
 
 	readOnly bool // whatever its method, it changes nothing
@@ -66,6 +69,9 @@ func (t *transport) roundTrip(ctx context.Context, x exchange, watch *watchdog) 
 	request.ContentLength = x.size
 	if t.token != "" {
 		request.Header.Set("Authorization", "Bearer "+t.token)
+	}
+	if x.proof != "" {
+		request.Header.Set(auth.ProofHeader, x.proof)
 	}
 	response, err := t.http.Do(request)
 	if err != nil {

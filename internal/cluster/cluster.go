@@ -40,6 +40,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/upkeep"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/salvage"
@@ -111,6 +112,9 @@ type Cluster struct {
 	janitor   *janitor.Janitor
 	keeper    *keeper.Keeper
 	balancer  *sharding.Balancer
+
+	secure   bool
+	peerNews work.Bell // for followRevocations
 }
 
 // New prepares a node's part, and tells the transport and the host of the peers in o.Record. Call
@@ -137,6 +141,9 @@ func New(o Options) *Cluster {
 	m := members.New(e, o.Secret)
 	o.Transport.SetRoster(m)
 	c := &Cluster{sound: sound, env: e, members: m, groups: remote.New(m), space: space.New(e)}
+	if c.secure, c.peerNews = o.Secret != "", work.NewBell(); c.secure {
+		e.Revocations.FreshUntil(time.Time{})
+	}
 	c.bootstrap = bootstrap.New(m, c.groups, o.Founders, o.Seeds)
 	c.survey = survey.New(m, o.Overloads)
 	c.hints = hints.New(m, c.groups)
@@ -194,6 +201,9 @@ func (c *Cluster) run(ctx context.Context) error {
 	} else {
 		c.members.Begin()
 		wg.Go(func() { stop(c.bootstrap.InviteMates(ctx)) })
+		if c.secure {
+			wg.Go(func() { c.followRevocations(ctx) })
+		}
 		for _, part := range []interface{ Run(context.Context) }{
 			c.survey, c.keeper, c.janitor, c.Copies, c.hints, c.balancer,
 		} {
@@ -214,7 +224,8 @@ func (c *Cluster) configChanged(s multiraft.Status) {
 }
 
 func (c *Cluster) peerChanged(_ string, up bool) {
-	if up {
+	if c.peerNews.Ring(); up {
+		c.env.Revocations.SetCutOff(false)
 		// While we were apart, it may have deleted or moved something that we hold.
 		c.janitor.SweepSoon()
 	} else {

@@ -12,6 +12,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/format"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // The tokens that were revoked one by one are a list in the topology, so every node has it on its
@@ -22,10 +24,10 @@ import (
 //     with its cell's reports. Until then a database's leader refuses the token's SQL in its place.
 //  3. Before an administrative request it asks its cell, unless it has lately. Half of the cell include one
 //     that has recorded the entry. With fewer, and without the root, it cannot tell what has been revoked.
-//     That one may have lost the entry with its disk, so all of them must have read the root since they started. Outside the
-//     root's cell few nodes ever do, and one more than half will do instead.
+//     That one may have lost the entry with its disk, so all of them must be [members.Members.Informed].
 //
-// A node that cannot tell takes no token that is [auth.Issued]. It must take the others, or nobody could rescue it.
+// A leader that has heard neither half of its cell nor the root for knowledgeLife runs SQL for no token.
+// For administration, a node that cannot tell takes no token that is [auth.Issued]. It must take the others, or nobody could rescue it.
 // So their revocation succeeds only if every node has recorded it.
 
 const (
@@ -33,9 +35,12 @@ const (
 	spreadPatience = 3 * time.Second
 	// pullPatience bounds what a silent node adds to an administrative request.
 	pullPatience = time.Second
-	// maxUnaware is how many nodes of a cell may miss a revocation. Three could be each other's keepers
-	// behind a cut, and go on running SQL.
+	// maxUnaware is how many nodes of a cell may miss a revocation. The fewer, the more disks must
+	// forget it before half of the cell lack it.
 	maxUnaware = 2
+	// knowledgeLife, and the time that it takes to notice a cut, are within the 10 s that a revocation may take.
+	knowledgeLife = 7 * time.Second
+	renewEvery    = 2 * time.Second
 )
 
 // RevokeToken ends the token with an id, whether or not there is one. It may be repeated.
@@ -87,6 +92,12 @@ func (c *Cluster) spreadRevocation(ctx context.Context, id string) error {
 	return nil
 }
 
+// Allows is [topology.Topology.Allows], and false while the node is blank. It takes no lock.
+func (c *Cluster) Allows(version format.Version) bool {
+	v := c.members.View()
+	return v != nil && v.Allows(version)
+}
+
 // KnownRevocations returns what this node judges tokens by. It follows the topology.
 func (c *Cluster) KnownRevocations() *auth.Revocations { return c.env.Revocations }
 
@@ -96,25 +107,62 @@ func (c *Cluster) LearnRevocations(ctx context.Context) auth.Awareness {
 	if c.members.View() == nil {
 		return auth.OutOfTouch
 	}
+	until := time.Now().Add(knowledgeLife)
+	renew := func() { c.env.Revocations.FreshUntil(until) }
+	aware := c.askAround(ctx, renew)
+	if aware == auth.Current {
+		c.members.NoteInformed()
+		renew()
+	}
+	return aware
+}
+
+// followRevocations keeps the node's knowledge fresh until ctx ends. While it reaches all of its cell it
+// asks nobody, since it is then told of each revocation.
+func (c *Cluster) followRevocations(ctx context.Context) {
+	known, whole := c.env.Revocations, false
+	for pause := time.Duration(0); c.peerNews.Wait(ctx, pause); {
+		v, up := c.members.View(), 0
+		for _, mate := range v.Mates {
+			if c.env.Host.Peer(mate) == multiraft.PeerUp {
+				up++
+			}
+		}
+		if whole = whole && up == len(v.Mates) && !known.Stale(); whole {
+			known.FreshUntil(time.Now().Add(knowledgeLife))
+		} else {
+			known.SetCutOff(2*up < len(v.Mates) && c.members.ServedFor(knowledgeLife) && pause != renewEvery)
+			whole = c.LearnRevocations(ctx) == auth.Current && up == len(v.Mates)
+		}
+		if pause = renewEvery; known.Stale() {
+			pause /= 20
+		}
+	}
+}
+
+// askAround calls heardHalf as soon as it has pulled the topology of half of the cell.
+func (c *Cluster) askAround(ctx context.Context, heardHalf func()) auth.Awareness {
 	ctx, cancel := context.WithTimeout(ctx, pullPatience)
 	defer cancel()
 	v, departed := c.members.View(), c.env.Host.Departed()
 	mates := slices.DeleteFunc(slices.Clone(v.Mates), v.GivenUp)
 	half, more := int64(len(mates)/2+1), int64(len(mates)+1) // this node counts too
-	farFromRoot := v.Self.Cell != v.Root.Cell
-	if farFromRoot {
-		more = min(more, half+1) // few nodes there ever read the root, and they must do without it
+	if v.Self.Cell != v.Root.Cell {
+		more = min(more, half+1) // it may have to start without the root
 	}
 	var heard, informed atomic.Int64
 	hear := func(node string) {
 		knows := c.members.Informed(ctx, node)
 		if node == v.Self.Name || c.members.Pull(ctx, node) {
-			if heard.Add(1); knows {
+			if knows {
 				informed.Add(1)
+			}
+			if heard.Add(1) == half {
+				heardHalf()
 			}
 		}
 	}
-	sure := func() bool { return informed.Load() >= half || farFromRoot && heard.Load() >= more }
+	sure := func() bool { return informed.Load() >= half }
 	hear(v.Self.Name)
 	var stopped int64
 	var up, down sync.WaitGroup

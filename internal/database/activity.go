@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -35,11 +36,12 @@ type Activity struct {
 // writes to it, but for id and ended.
 type watch struct {
 	sync.Mutex
-	conn  *sqlite.Conn // nil between calls, when the rest means nothing
-	call  *job
-	txn   *transaction // that the call continues
-	id    uint64       // of txn; otherwise zero until the call is listed
-	write bool         // it may
+	conn   *sqlite.Conn // nil between calls, when the rest means nothing
+	call   *job
+	tenant *tenant
+	txn    *transaction // that the call continues
+	id     uint64       // of txn; otherwise zero until the call is listed
+	write  bool         // it may
 	// sender is the call's origin, if another attempt at the call could write whatever becomes of txn.
 	sender Origin
 	sql    []byte // points into the call
@@ -55,7 +57,8 @@ type origin struct {
 	began  time.Duration
 	sql    string
 	system bool
-	exempt bool // see [Call.exempt]
+	exempt bool            // see [Call.exempt]
+	tokens []auth.Identity // that have called it
 }
 
 // A fate is shared by all steps of a transaction. It goes to whoever ends that first: the client, or an operator.
@@ -79,7 +82,7 @@ func (x *executor) show(t *tenant, j *job) {
 	w, now := &x.watch, x.m.now()
 	w.Lock()
 	defer w.Unlock()
-	w.conn, w.call, w.txn, w.write = x.conn, j, x.txn, !x.noWrites && !x.call.ReadOnly
+	w.conn, w.call, w.tenant, w.txn, w.write = x.conn, j, t, x.txn, !x.noWrites && !x.call.ReadOnly
 	w.id, w.began, w.lap, w.ended, w.sender = 0, now, now, nil, Origin{}
 	if !j.ReadOnly && (x.txn == nil || hasSeveralStatements(&x.pipeline)) {
 		w.sender = j.Origin
@@ -91,6 +94,8 @@ func (x *executor) show(t *tenant, j *job) {
 		w.ended = errSuspended
 	} else if x.txn != nil && x.txn.fate.is(endedByOperator) {
 		w.ended = errTransactionLost // as if the call had come a moment later
+	} else {
+		w.ended = w.judge()
 	}
 	if w.ended != nil {
 		x.halt = w.ended
@@ -103,6 +108,7 @@ func (x *executor) hide(open *transaction) error {
 	x.endStatement()
 	w.Lock()
 	defer w.Unlock()
+	w.ended = cmp.Or(w.ended, w.judge())
 	goesOn := open != nil && w.txn != nil && w.txn.step.txn == open.step.txn
 	if w.txn != nil && !goesOn && x.halt == nil && !w.txn.fate.decide(endedByClient) {
 		w.ended = cmp.Or(w.ended, error(errTransactionLost))
@@ -113,11 +119,11 @@ func (x *executor) hide(open *transaction) error {
 		} else {
 			open.origin = origin{fate: new(fate), began: w.began, system: w.call.System, exempt: w.call.exempt()}
 		}
-		if w.sql != nil {
+		if open.calledBy(w.call.Token); w.sql != nil {
 			open.sql = string(w.sql)
 		}
 	}
-	w.conn, w.call, w.txn, w.sql = nil, nil, nil, nil
+	w.conn, w.call, w.tenant, w.txn, w.sql = nil, nil, nil, nil, nil
 	return w.ended
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
@@ -124,7 +125,7 @@ func TestASuspensionEndsCallsAndSparesAdministrators(t *testing.T) {
 		membership.Suspended: "not_applied", membership.WritesSuspended: "1,5",
 	} {
 		h := withTable(t, Options{})
-		writer, admin := &client{h: h, call: Call{Key: "k"}}, &client{h: h, call: Call{Token: 1}}
+		writer, admin := &client{h: h, call: Call{Key: "k"}}, &client{h: h, call: Call{Token: auth.Identity{Digest: 1}}}
 		reply := writer.send("INSERT INTO t VALUES (2)", runaway, closeStream)
 		h.awaitActivity(runaway, false)
 		h.suspend(suspension)

@@ -37,8 +37,8 @@ type Call struct {
 	// Epoch is the database's when the caller's token was made, and any other revokes the token.
 	// Zero, for administrators and insecure clusters, skips that check.
 	Epoch int64
-	// Token is checked again by the leader, in case the node that took the call has missed its revocation.
-	Token auth.Digest
+	// Token is judged again where the call runs: see tokens.go.
+	Token auth.Identity
 	// System marks Flotilla's own SQL, which may write the reserved libsql_flotilla_* tables.
 	System bool
 	Stage  Stage
@@ -112,7 +112,7 @@ const (
 	Unknown
 	// BadRequest means that the body or its baton is malformed.
 	BadRequest
-	// Unauthorized means that the caller's token has been revoked.
+	// Unauthorized means that the caller's token has ended.
 	Unauthorized
 	// Referred asks to visit the node that Leader names, which has the call's transaction, or if it
 	// names none then the other replicas, with the Referral.

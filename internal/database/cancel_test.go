@@ -74,7 +74,7 @@ func TestACallWhoseTransactionEndsOnItsWayIsNotApplied(t *testing.T) {
 	x := &executor{m: withTable(t, Options{}).m, call: &j.Call}
 	x.txn = &transaction{origin: origin{fate: new(fate)}}
 	x.txn.fate.decide(endedByOperator)
-	x.show(new(tenant), j)
+	x.show(&tenant{m: x.m}, j)
 	if err := x.hide(nil); err != errTransactionLost {
 		t.Errorf("it ends with %v", err)
 	}

@@ -76,7 +76,7 @@ func shortage(err error) (Reply, bool) {
 	case err == errUnbegun:
 		return notApplied(Unbegun), true
 	}
-	return Reply{}, false
+	return tokenRefusal(err)
 }
 
 func describeError(err error) (code, message string) {

@@ -1,7 +1,6 @@
 package database
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -51,22 +50,4 @@ func TestAFloorThatRisesDuringACallEndsItsTransaction(t *testing.T) {
 	a.call.Epoch = 200
 	a.expect("NOT_APPLIED", "COMMIT")
 	a.h.expect("1", all)
-}
-
-// The node that took the call may have been cut off while its token was revoked.
-func TestALeaderRefusesATokenThatIsRevokedByItsID(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "secret")
-	err := auth.WriteSecret(path)
-	secret, loadErr := auth.LoadSecret(path)
-	if err != nil || loadErr != nil {
-		t.Fatal(err, loadErr)
-	}
-	token, _ := secret.Sign(auth.Claims{Admin: true}, time.Hour)
-	claims, _ := auth.NewVerifier(secret).Verify(token)
-	h := withTable(t, Options{})
-	c := &client{h: h, call: Call{Token: claims.Digest}}
-	c.expect("1", all)
-	h.m.options.Revocations.SetRevoked(auth.Revoked{IDs: []string{claims.ID}})
-	c.expect("unauthorized", all)
-	h.expect("1", all)
 }

@@ -243,6 +243,7 @@ func (m *Manager) sweep() {
 	now := m.now()
 	m.written.fade()
 	m.mu.Lock()
+	m.endCallsOfEndedTokens()
 	for _, t := range m.tenants {
 		t.considerOvertaking(now)
 		if t.inTransaction || t.awaitsGrant || len(t.snapshots.byTxn) > 0 || t.idle(now) {

@@ -12,17 +12,19 @@ import (
 var errSuspended = errors.New("an operator has suspended the database, or its writes; `flotilla db resume` ends that")
 
 // exempt reports whether no suspension applies to the caller. An insecure cluster has no administrators.
-func (c *Call) exempt() bool { return c.System || c.Epoch == 0 && c.Token != 0 }
+func (c *Call) exempt() bool { return c.System || c.Epoch == 0 && c.Token.Digest != 0 }
 
 // mayNotWrite reports whether a suspension keeps a call of this turn from writing.
 func (t *tenant) mayNotWrite(j *job) bool {
 	return t.settings.Suspension != membership.NotSuspended && !j.exempt()
 }
 
-// dropEndedTransaction rolls back the transaction that has the write lock, if an operator wants that.
+// dropEndedTransaction rolls back the transaction that has the write lock, if an operator wants that,
+// or has revoked one of its tokens.
 func (t *tenant) dropEndedTransaction() {
 	if txn := t.txn; txn != nil && txn.standsFor == nil &&
-		(txn.fate.is(endedByOperator) || t.settings.Suspension != membership.NotSuspended && !txn.exempt) {
+		(txn.fate.is(endedByOperator) || t.m.revokesAny(txn) ||
+			t.settings.Suspension != membership.NotSuspended && !txn.exempt) {
 		t.disconnect()
 	}
 }
@@ -58,3 +60,6 @@ func (m *Manager) EndCalls(group uint64, s membership.Suspension) {
 		}
 	})
 }
+
+// Suspended reports whether a suspension is why a call was refused.
+func (r *Reply) Suspended() bool { return r.Status == NotApplied && r.Message == errSuspended.Error() }

@@ -25,6 +25,7 @@ type tenant struct {
 	meter       meter
 	large       large
 	suspended   suspendedAt
+	ended       endedTokens
 
 	slot
 

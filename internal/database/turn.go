@@ -4,10 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -181,23 +179,6 @@ func (t *tenant) confirmFirst(j *job) bool {
 		t.hold(j, nil)
 	}
 	return true
-}
-
-// cutoff returns what tokens are judged by.
-func (t *tenant) cutoff(settings multiraft.Settings) int64 {
-	return max(settings.NotBefore, t.m.options.Revocations.Floor())
-}
-
-func (t *tenant) refuseToken(j *job, settings multiraft.Settings) (_ Reply, bad bool) {
-	switch {
-	case j.Epoch != 0 && t.m.options.Revocations.Floor() == auth.UnknownFloor:
-		return refusal(multiraft.ErrNoQuorum), true
-	case j.revoked(t.cutoff(settings)), t.m.options.Revocations.Lists(j.Token):
-		return Reply{Status: Unauthorized, Message: "the token has been revoked"}, true
-	case settings.Suspension == membership.Suspended && !j.exempt():
-		return refusal(errSuspended), true
-	}
-	return Reply{}, false
 }
 
 // holdOr is hold for a call that has changed nothing. Without room for its response it gets that status.

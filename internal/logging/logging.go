@@ -1,5 +1,5 @@
 // Package logging keeps a node independent of whoever reads its log. No write to the log waits or
-// fails: what the reader does not take is dropped, and counted.
+// fails: what the reader does not take is dropped, and counted. Only the lines of the audit log are kept for it.
 package logging
 
 import (
@@ -37,7 +37,19 @@ type Queue struct {
 }
 
 // NewQueue returns a queue in front of out.
-func NewQueue(out io.Writer) *Queue { return &Queue{out: out, told: Dropped()} }
+func NewQueue(out io.Writer) *Queue { return &Queue{out: &serial{out: out}, told: Dropped()} }
+
+// serial lets an [Audit] share a queue's output.
+type serial struct {
+	sync.Mutex
+	out io.Writer
+}
+
+func (s *serial) Write(lines []byte) (int, error) {
+	s.Lock()
+	defer s.Unlock()
+	return s.out.Write(lines)
+}
 
 // TellDrops has the number of dropped lines logged once the reader is back.
 func (q *Queue) TellDrops(logger *slog.Logger) { q.logger.Store(logger) }

@@ -25,6 +25,9 @@ const (
 	oldNotesDir = "unanswered"
 )
 
+// auditFile, in tempDir, has the lines of the audit log that nothing has read yet.
+const auditFile = "audit"
+
 var (
 	// ownFiles are the files that a node makes at the top of its data directory. A name that is
 	// missing here keeps it from starting again.
@@ -134,14 +137,15 @@ func notOurs(name string) error {
 		"nothing was changed. Move it away, or give --data a directory of its own", name)
 }
 
-// emptyTempDir removes what an earlier run has left but the backup's spool, and touches nothing if that is nothing.
+// emptyTempDir removes what an earlier run has left but the backup's spool and the audit log, and touches nothing if that is nothing.
 func emptyTempDir(fsys disk.FS) error {
 	names, err := fsys.List(tempDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fsys.MkdirAll(tempDir)
 	}
 	for _, name := range names {
-		if name != disk.LostAndFound && name != restore.SpoolDir && path.Join(tempDir, name) != datadir.Outlines {
+		if name != disk.LostAndFound && name != restore.SpoolDir && name != auditFile &&
+			path.Join(tempDir, name) != datadir.Outlines {
 			err = errors.Join(err, fsys.RemoveAll(path.Join(tempDir, name)))
 		}
 	}

@@ -110,7 +110,7 @@ func (r *Router) reach(c *call, p *contact, now time.Duration) distance {
 func (r *Router) forward(c *call, p *contact, now time.Duration) bool {
 	r.lastID++
 	m := callMessage{id: r.lastID, call: c.Call}
-	if c.relay != "" {
+	if m.carryClock(); c.relay != "" {
 		m.onward = c.target
 		r.metrics.relayed.Inc()
 	}

@@ -39,6 +39,7 @@ func (r *Router) receive(from string, msg []byte) {
 
 // serve runs another node's call here, or passes it on if it was sent this way round a cut link.
 func (r *Router) serve(from string, m callMessage) {
+	m.adoptClock()
 	r.mu.Lock()
 	p, id, group, body := r.contact(from), m.id, m.call.Group, m.call.Body
 	p.serving[id], m.call.Origin = struct{}{}, database.Origin{Node: from, Attempt: id}

@@ -14,12 +14,13 @@ import (
 // Messages on transport.Calls and Bulk. Numbers are little-endian, and text is a uvarint length and
 // bytes.
 //
-//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | Stage | flags | key | onward | [referral] | [ticket] | body
+//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | Stage | flags | key | onward | [referral] | [ticket] | [token] | body
 //	reply  | version | kind | id u64 | Status | flags | leader | message | [referral] | [position] | body
 //	others | version | kind | stamp u64 | id u64 ...
 //
 // A Visiting call and a Referred reply have a referral: index u64 | rescue u64 | backlog u64.
 // Flags announce a ticket, origin u64 | serial u64 | position, and a position, term u64 | index u64.
+// From format.Third on, another announces the rest of a token: stem u64 | expiry u64 | clock u64 | earlier admin.
 const (
 	kindCall        = iota + 1
 	kindReply       // to a call
@@ -49,6 +50,7 @@ const (
 	flagRecorded
 	flagTicket
 	flagPosition
+	flagToken
 )
 
 var le = binary.LittleEndian
@@ -57,6 +59,21 @@ type callMessage struct {
 	id     uint64
 	onward string // if set, the node to pass the call to
 	call   database.Call
+	clock  int64 // in Unix microseconds, at the node that took the call's token
+}
+
+// carryClock precedes the sending, so that the leader's own clock has no say in a token's expiry.
+func (m *callMessage) carryClock() {
+	if t := &m.call.Token; t.ExpiresAt != 0 {
+		m.clock = time.Now().UnixMicro() + t.Skew
+	}
+}
+
+// adoptClock follows the arrival.
+func (m *callMessage) adoptClock() {
+	if t := &m.call.Token; t.ExpiresAt != 0 {
+		t.Skew = m.clock - time.Now().UnixMicro()
+	}
 }
 
 type replyMessage struct {
@@ -75,14 +92,19 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 	c := &m.call
 	b = le.AppendUint64(append(b, format.Call, kindCall), m.id)
 	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.Epoch))
-	b = le.AppendUint64(b, uint64(c.Token))
+	b = le.AppendUint64(b, uint64(c.Token.Digest))
 	b = append(b, byte(c.Kind), byte(c.Stage),
-		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.HasTicket(), flagTicket))
+		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.HasTicket(), flagTicket)|
+			flag(c.Token.ExpiresAt != 0, flagToken))
 	if b = appendText(appendText(b, c.Key), m.onward); c.Stage == database.Visiting {
 		b = appendReferral(b, c.Referral)
 	}
 	if c.HasTicket() {
 		b = appendPosition(le.AppendUint64(le.AppendUint64(b, c.Ticket.Origin), c.Ticket.Serial), c.Ticket.Position)
+	}
+	if t := &c.Token; t.ExpiresAt != 0 {
+		b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(t.Stem)), uint64(t.ExpiresAt)), uint64(m.clock))
+		b = append(b, flag(t.EarlierAdmin, 1))
 	}
 	return b
 }
@@ -178,7 +200,7 @@ func (d *decoder) kind() byte {
 
 func (d *decoder) call() (m callMessage) {
 	c := &m.call
-	m.id, c.Group, c.Epoch, c.Token = d.u64(), d.u64(), int64(d.u64()), auth.Digest(d.u64())
+	m.id, c.Group, c.Epoch, c.Token.Digest = d.u64(), d.u64(), int64(d.u64()), auth.Digest(d.u64())
 	c.Kind, c.Stage = database.Kind(d.u8()), database.Stage(d.u8())
 	flags := d.u8()
 	c.ReadOnly, c.System = flags&flagReadOnly != 0, flags&flagSystem != 0
@@ -189,9 +211,13 @@ func (d *decoder) call() (m callMessage) {
 	if flags&flagTicket != 0 {
 		c.Ticket = receipts.Ticket{ID: receipts.ID{Origin: d.u64(), Serial: d.u64()}, Position: d.position()}
 	}
+	if t := &c.Token; flags&flagToken != 0 {
+		t.Stem, t.ExpiresAt, m.clock, t.EarlierAdmin = auth.Digest(d.u64()), int64(d.u64()), int64(d.u64()), d.u8() != 0
+		d.require(t.ExpiresAt != 0)
+	}
 	c.Body = d.rest
 	d.require(c.Kind <= database.Socket && c.Stage <= database.Inquiring &&
-		flags&^(flagReadOnly|flagSystem|flagTicket) == 0)
+		flags&^(flagReadOnly|flagSystem|flagTicket|flagToken) == 0)
 	return m
 }
 

@@ -16,10 +16,12 @@ import (
 // A Client speaks HTTP to one node, with code that shares nothing with the server's. It never
 // retries. Copy it to change a field. It is safe for concurrent use.
 type Client struct {
-	URL     string
-	Token   string
-	Key     string        // sent as Idempotency-Key
-	Timeout time.Duration // for one request; zero means a minute
+	URL   string
+	Token string
+	// secretFile, if set, points to the name of the secret that confirmations and rescues prove.
+	secretFile *string
+	Key        string        // sent as Idempotency-Key
+	Timeout    time.Duration // for one request; zero means a minute
 }
 
 // An Error is an answer that is not a success: an HTTP status, or a Hrana error under status 200.
@@ -67,6 +69,9 @@ func (c Client) Admin(method, path string, body, reply any) (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(c.Timeout, time.Minute))
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, bytes.NewReader(content))
+	if err == nil {
+		err = c.prove(request)
+	}
 	if err != nil {
 		return err
 	}

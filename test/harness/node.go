@@ -57,7 +57,7 @@ func (p *process) exited() bool {
 func (c *Cluster) addNode() *Node {
 	n := &Node{cluster: c, Name: fmt.Sprintf("n%d", len(c.Nodes)+1)}
 	n.HTTP, n.listen, n.Dir = c.FreeAddress(), c.FreeAddress(), filepath.Join(n.home(), "data")
-	n.Peer, n.Client = n.listen, Client{URL: "http://" + n.HTTP, Token: c.Token}
+	n.Peer, n.Client = n.listen, Client{URL: "http://" + n.HTTP, Token: c.Token, secretFile: &c.SecretFile}
 	n.args = []string{
 		"serve", "--name", n.Name, "--data", n.Dir, "--http", n.HTTP, "--peer", n.listen,
 	}

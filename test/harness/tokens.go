@@ -2,8 +2,12 @@ package harness
 
 import (
 	"fmt"
+	"net/http"
+	"path"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
 )
 
 // IssueToken runs `flotilla db token` with these flags, at one running node after another until it
@@ -23,4 +27,26 @@ func (c *Cluster) IssueToken(database string, flags ...string) (token string) {
 		return nil
 	})
 	return token
+}
+
+// prove does for a request what --secret-file does for `flotilla node confirm` and `flotilla db rescue`.
+func (c Client) prove(r *http.Request) error {
+	if act := path.Base(r.URL.Path); act != "confirm" && act != "rescue" || c.secretFile == nil || *c.secretFile == "" {
+		return nil
+	}
+	secret, err := auth.LoadSecret(*c.secretFile)
+	if err != nil {
+		return err
+	}
+	query := r.URL.Query()
+	if !query.Has("deadline") {
+		var issued struct{ Deadline string }
+		if err := c.Admin(http.MethodGet, "/v1/deadline", nil, &issued); err != nil {
+			return err
+		}
+		query.Set("deadline", issued.Deadline)
+		r.URL.RawQuery = query.Encode()
+	}
+	r.Header.Set(auth.ProofHeader, secret.Proof(query.Get("deadline")))
+	return nil
 }

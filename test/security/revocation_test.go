@@ -215,7 +215,7 @@ func TestARescueBesideAWaitKeepsRevocations(t *testing.T) {
 	var said string
 	c.Eventually("the rescue", func() error {
 		out, err := harness.Command(t, "db", "rescue", "--all", "--accept-data-loss", "--lost", lost.Name,
-			"--url", stale.URL, "--token", stale.Token).CombinedOutput()
+			"--url", stale.URL, "--token", stale.Token, "--secret-file", c.SecretFile).CombinedOutput()
 		if said += string(out); err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}

@@ -14,12 +14,11 @@ import (
 // Grant is what a token allows on one database. The leader, which knows of revocations, has the
 // last word on every call.
 type Grant struct {
-	Database  string
-	readOnly  bool
-	epoch     int64 // 0 for an administrator
-	expiresAt int64 // set with epoch
-	token     auth.Digest
-	admin     Holder // of an admin token
+	Database string
+	readOnly bool
+	epoch    int64 // 0 for an administrator
+	token    auth.Identity
+	admin    Holder // of an admin token
 }
 
 const tokenCommands = "`flotilla db token NAME`, or for administration `flotilla token --admin`"
@@ -55,7 +54,7 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 	case p != nil:
 		return Grant{}, p
 	case claims.Admin:
-		return Grant{Database: name, token: claims.Digest, admin: holderOf(claims)}, nil
+		return Grant{Database: name, token: claims.Identity, admin: holderOf(claims)}, nil
 	case claims.Scope != "":
 		return Grant{}, Forbidden.Because(
 			"the scope %s runs no SQL; make a token with `flotilla db token %s`", claims.Scope, name)
@@ -63,11 +62,11 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 		return Grant{}, Forbidden.Because(
 			"the token is for another database; make one with `flotilla db token %s`", name)
 	}
-	return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt, claims.Digest, Holder{}}, nil
+	return Grant{name, claims.ReadOnly, claims.Epoch, claims.Identity, Holder{}}, nil
 }
 
 // AuthorizeAdmin checks a token for a request that is open to admin tokens and to some scopes. It names
-// the holder of any token that is good, whatever for. The node may have missed its revocation.
+// the holder of any good token but a database's, whose epoch it cannot check. The node may have missed its revocation.
 func (g *Controller) AuthorizeAdmin(token string, scopes []auth.Scope) (Holder, auth.Awareness, *Problem) {
 	claims, p := g.verify(token)
 	switch {
@@ -78,11 +77,21 @@ func (g *Controller) AuthorizeAdmin(token string, scopes []auth.Scope) (Holder, 
 		for _, scope := range scopes {
 			needs += ", or the scope " + string(scope)
 		}
+		if claims.Database != "" {
+			g.metrics.badTokens.Inc()
+			claims = auth.Claims{}
+		}
 		return holderOf(claims), auth.Current, Forbidden.Because("%s", needs)
 	}
 	aware := g.learnRevocations()
 	claims, p = g.verify(token)
 	return holderOf(claims), aware, p
+}
+
+// Verify checks a token by what this node knows, and asks no other.
+func (g *Controller) Verify(token string) *Problem {
+	_, p := g.verify(token)
+	return p
 }
 
 // learningLife is how long a node that has asked its cell may be unaware of a revocation.
@@ -117,8 +126,8 @@ func (g *Controller) verify(token string) (auth.Claims, *Problem) {
 			"no token was sent; make one with %s, and send it as a Bearer token", tokenCommands)
 	}
 	claims, err := g.verifier.Verify(token)
-	if err == nil && g.revocations.Ends(claims) {
-		err = auth.ErrRevoked
+	if err == nil {
+		err = g.revocations.Judge(claims.Identity)
 	}
 	if err != nil {
 		g.metrics.badTokens.Inc()

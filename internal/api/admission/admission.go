@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -18,7 +17,9 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/logging"
 	"github.com/flotilla-db/flotilla/internal/memory"
 )
 
@@ -33,6 +34,7 @@ type Cluster interface {
 	Observe(latency time.Duration)
 	KnownRevocations() *auth.Revocations
 	LearnRevocations(context.Context) auth.Awareness
+	Allows(format.Version) bool
 }
 
 // Options configures a Controller.
@@ -45,7 +47,7 @@ type Options struct {
 	Budget     int64           // of each of the two budgets; 0 means DefaultBudget
 	Memory     *memory.Account // lends to both
 	Registerer prometheus.Registerer
-	Logger     *slog.Logger // takes the audit lines
+	Audit      *logging.Audit // may be nil
 }
 
 // The default limits, in bytes.
@@ -66,7 +68,7 @@ type Controller struct {
 	learning    learning
 	maxBody     int64
 	metrics     metrics
-	log         *slog.Logger
+	audit       *logging.Audit
 
 	budget    budget // for large bodies that wait for their answer and replies for their reader
 	sockets   budget // for what sockets hold beyond their allowances
@@ -80,7 +82,7 @@ func New(o Options) *Controller {
 		fetch: o.Fetch, router: o.Router,
 		cluster:  o.Cluster,
 		verifier: o.Verifier,
-		log:      cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		audit:    o.Audit,
 		maxBody:  cmp.Or(o.MaxBody, DefaultMaxBody),
 		budget:   newBudget(limit, limit/3),
 		sockets:  newBudget(limit, limit/3),
@@ -102,6 +104,7 @@ type Exchange struct {
 	From  fmt.Stringer // the client's address; nil if the node calls on its own
 
 	start time.Time
+	act   *Act // if it is audited
 }
 
 // Response is the answer to an Exchange.
@@ -126,7 +129,22 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 		})
 		return
 	}
-	g.router.Submit(x.Grant.Database, x.call(), done)
+	call := x.call()
+	if g.Secure() {
+		// The body may have been slow to come, or the request have waited on its socket.
+		if err := g.revocations.Judge(call.Token); err != nil {
+			done(database.Reply{Status: database.Unauthorized, Message: err.Error()})
+			return
+		}
+		if !g.cluster.Allows(format.Third) {
+			call.Token = auth.Identity{Digest: call.Token.Digest}
+		}
+	}
+	if x.act = g.sqlAct(x); x.act != nil {
+		g.submitAudited(x.act, x.Grant.Database, call, done)
+		return
+	}
+	g.router.Submit(x.Grant.Database, call, done)
 }
 
 func (x *Exchange) call() database.Call {
@@ -164,8 +182,11 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 	case database.BadRequest:
 		r.Problem = BadRequest.Because("%s", reply.Message)
 	case database.Unauthorized:
-		r.Problem = Unauthorized.Because("the token has been revoked, or is an earlier "+
-			"database's; make a new one with `flotilla db token %s`", x.Grant.Database)
+		why := "the token has been revoked, or is an earlier database's"
+		if reply.Message == auth.ErrExpired.Error() {
+			why = reply.Message
+		}
+		r.Problem = Unauthorized.Because("%s; make a new one with `flotilla db token %s`", why, x.Grant.Database)
 	default:
 		message := cmp.Or(reply.Message, "the call was applied wholly or not at all; "+
 			"check which, or repeat it with the same Idempotency-Key")

@@ -1,22 +1,94 @@
 package admission
 
-import "github.com/flotilla-db/flotilla/internal/auth"
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
 
-// A Holder is whom a token names, for the audit log. The zero value is nobody.
-type Holder struct{ Subject, TokenID string }
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/logging"
+)
 
-func holderOf(c auth.Claims) Holder { return Holder{c.Subject, c.ID} }
-
-// Audit logs one act: who did it, from which address, and further attributes that say what came of it.
-func (g *Controller) Audit(who Holder, from, action string, attributes ...any) {
-	head := []any{"subject", who.Subject, "token_id", who.TokenID, "from", from, "action", action}
-	g.log.Info("audit", append(head, attributes...)...)
+// A Holder is whom a token for administration names. The zero value is nobody.
+type Holder struct {
+	Subject, TokenID string
+	Scope            auth.Scope // empty for an admin token
 }
 
-// auditSQL logs a call that a client made with an admin token. The SQL is left out, as it may hold data.
+func holderOf(c auth.Claims) Holder { return Holder{c.Subject, c.ID, c.Scope} }
+
+// An Act is a request on its way through the audit log. It gets a line before it can take effect, which no
+// crash can then lose, and another with its outcome.
+type Act struct {
+	log  *logging.Audit // may be nil
+	rank logging.Rank
+	// The outcome stands between these attributes.
+	head, details []any
+	begun         bool
+}
+
+// NewAct logs nothing yet.
+func (g *Controller) NewAct(who Holder, from, action string) *Act {
+	a := &Act{
+		log: g.audit, rank: logging.Act,
+		head:    []any{"subject", who.Subject, "token_id", who.TokenID, "from", from, "action", action},
+		details: []any{"request", strconv.FormatUint(rand.Uint64(), 16)},
+	}
+	if who.Scope != "" {
+		a.rank = logging.Routine
+	}
+	return a
+}
+
+// Annotate adds attributes that say what the act is about, or what it has made.
+func (a *Act) Annotate(attributes ...any) { a.head = append(a.head, attributes...) }
+
+// Detail adds attributes that say how it is to be done.
+func (a *Act) Detail(attributes ...any) { a.details = append(a.details, attributes...) }
+
+// Begin logs that the act is about to be done, and calls then as [logging.Audit.Then] does.
+func (a *Act) Begin(then func()) {
+	if a.begun = true; a.log == nil {
+		then()
+		return
+	}
+	a.log.Log(a.rank, "audit_begun", slices.Concat(a.head, a.details)...)
+	a.log.Then(then)
+}
+
+// End logs the outcome.
+func (a *Act) End(outcome any) {
+	if !a.begun {
+		a.rank = logging.Refusal
+	}
+	if a.log != nil {
+		a.log.Log(a.rank, "audit", slices.Concat(a.head, []any{"outcome", outcome}, a.details)...)
+	}
+}
+
+// sqlAct is nil unless a client makes the call with an admin token. The SQL is left out, as it may hold data.
+func (g *Controller) sqlAct(x *Exchange) *Act {
+	if x.Grant.admin == (Holder{}) || x.From == nil {
+		return nil
+	}
+	a := g.NewAct(x.Grant.admin, x.From.String(), "sql")
+	a.rank = logging.Routine
+	a.Annotate("database", x.Grant.Database)
+	return a
+}
+
+// submitAudited is apart from Submit so that only these calls move to the heap.
+func (g *Controller) submitAudited(a *Act, name string, call database.Call, done func(database.Reply)) {
+	a.Begin(func() { g.router.Submit(name, call, done) })
+}
+
 func (g *Controller) auditSQL(x *Exchange, outcome int) {
-	if x.Grant.admin != (Holder{}) && x.From != nil {
-		g.Audit(x.Grant.admin, x.From.String(), "sql", "database", x.Grant.Database,
-			"outcome", outcomeNames[outcome])
+	if x.act == nil {
+		x.act = g.sqlAct(x) // it was answered here
+	}
+	if x.act != nil {
+		x.act.End(outcomeNames[outcome])
+		x.act = nil
 	}
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -36,27 +37,56 @@ func (c *confirmations) add(grant Grant) {
 // confirm is Confirm before a grant takes from a budget, unless it was confirmed lately. Otherwise
 // a revoked token could fill its database's share with calls that it never finishes sending.
 func (g *Controller) confirm(grant Grant) *Problem {
-	if grant.epoch == 0 || time.Now().UnixMicro() < grant.expiresAt && g.confirmed.has(grant) {
+	if grant.epoch == 0 || g.revocations.Judge(grant.token) == nil && g.confirmed.has(grant) {
 		return nil
 	}
 	return g.Confirm(grant)
 }
 
-// Confirm asks the leader about a grant, with an empty call. A leader that cannot answer counts as
-// consent, since every call is checked again.
+// Confirm asks the leader about a grant. A leader that cannot answer counts as consent, since every
+// call is checked again.
 func (g *Controller) Confirm(grant Grant) *Problem {
-	switch {
-	case grant.epoch == 0:
+	if grant.epoch == 0 {
 		return nil
-	case time.Now().UnixMicro() >= grant.expiresAt: // a socket can outlive its token
-		return Unauthorized.Because("the token has expired; make a new one with `flotilla db token %s`",
-			grant.Database)
 	}
-	x := &Exchange{Grant: grant, Kind: database.PipelineV3, Body: []byte(`{"requests":[]}`)}
-	reply := g.await(x)
-	if reply.Status == database.Unauthorized || reply.Status == database.NoGroup {
+	if x, reply := g.askLeader(grant); reply.Status == database.Unauthorized || reply.Status == database.NoGroup {
 		return g.Answer(x, reply).Problem
 	}
 	g.confirmed.add(grant)
 	return nil
+}
+
+// askLeader makes an empty call.
+func (g *Controller) askLeader(grant Grant) (*Exchange, database.Reply) {
+	x := &Exchange{Grant: grant, Kind: database.PipelineV3, Body: []byte(`{"requests":[]}`)}
+	return x, g.await(x)
+}
+
+// A cursor asks the leader again after between minStanding and maxStanding, so that asking takes at most
+// a fifth of its time.
+const minStanding, maxStanding = 100 * time.Millisecond, 5 * time.Second
+
+// Standing returns what tells whether the rows of a call may still be handed out.
+// It fails once the token has ended, or the database is suspended or deleted. It is for one goroutine.
+func (g *Controller) Standing(grant Grant) func() error {
+	due := time.Now().Add(minStanding)
+	return func() error {
+		if g.Secure() {
+			if err := g.revocations.Judge(grant.token); err != nil {
+				return err
+			}
+		}
+		asked := time.Now()
+		if asked.Before(due) {
+			return nil
+		}
+		switch _, reply := g.askLeader(grant); {
+		case reply.Status == database.Unauthorized, reply.Suspended():
+			return errors.New(reply.Message)
+		case reply.Status == database.NoGroup:
+			return errors.New("the database has been deleted")
+		}
+		due = time.Now().Add(min(max(4*time.Since(asked), minStanding), maxStanding))
+		return nil
+	}
 }

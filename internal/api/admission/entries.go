@@ -20,6 +20,9 @@ type Entries struct {
 	// files has one for each hrana.Spooled that is left, and reading the first of them once its turn has come.
 	files   []fetched
 	reading *bufio.Reader
+
+	standing func() error // may be nil
+	begun    bool
 }
 
 type fetched struct {
@@ -47,9 +50,21 @@ func ReadEntries(ctx context.Context, lines []byte, fetch Fetcher) *Entries {
 	return e
 }
 
+// While makes each line but the first, which may hold a baton, depend on a [Controller.Standing].
+func (e *Entries) While(standing func() error) *Entries {
+	e.standing = standing
+	return e
+}
+
 // Next returns a line, with its newline if it has one, or nil after the last. It is valid until the next call. If rows
 // cannot be had, the last line is an error, and their step never ends.
 func (e *Entries) Next() []byte {
+	if e.begun && e.standing != nil && !e.Done() {
+		if err := e.standing(); err != nil {
+			return e.fail(err)
+		}
+	}
+	e.begun = true
 	if e.reading != nil {
 		line, err := e.reading.ReadSlice('\n')
 		if err == bufio.ErrBufferFull {

@@ -27,6 +27,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
@@ -359,3 +360,5 @@ func TestAHugeTLSMessageIsNotCollected(t *testing.T) {
 		client{conn, f.T, bufio.NewReader(conn)}.expectClosed()
 	})
 }
+
+func (*fixture) Allows(format.Version) bool { return true }

@@ -15,6 +15,7 @@ import (
 type cursor struct {
 	id     int32
 	stream *stream
+	standing func() error // of the token that opened it
 
 	// These belong to the stream's goroutine.
 	entries admission.Entries
@@ -38,7 +39,7 @@ func (c *cursor) fill(raw hrana.RawAnswer, holds ...admission.Hold) hrana.RawAns
 		writeBatch(&w, batch)
 	}
 	_, lines, _ := bytes.Cut(w.Finish(nil), []byte("\n")) // the first line is for HTTP
-	c.entries = *admission.ReadEntries(context.Background(), lines, c.openSpooled)
+	c.entries = *admission.ReadEntries(context.Background(), lines, c.openSpooled).While(c.standing)
 	c.holds = holds
 	return ok("open_cursor")
 }

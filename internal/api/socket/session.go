@@ -215,7 +215,7 @@ func (s *session) onStream(j *job) hrana.RawAnswer {
 		j.stored = append(j.stored, s.stored[id].request)
 	}
 	if j.Type == hrana.MsgOpenCursor {
-		j.cursor = &cursor{id: j.CursorID, stream: st}
+		j.cursor = &cursor{id: j.CursorID, stream: st, standing: s.conn.server.controller.Standing(j.grant)}
 		st.cursor, s.cursors[j.CursorID] = j.cursor, j.cursor
 	}
 	st.enqueue(j)

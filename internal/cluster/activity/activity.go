@@ -80,6 +80,7 @@ func New(members *members.Members, groups *remote.Groups, databases *database.Ma
 	callMakeFinal.Handle(m.Peers, m.makeFinalHere)
 	callSuspend.Handle(m.Peers, m.suspendHere)
 	callEndCalls.Handle(m.Peers, m.endCallsHere)
+	callEndTokens.Handle(m.Peers, m.endTokensHere)
 	return m
 }
 

@@ -73,7 +73,7 @@ func (m *Monitor) suspend(ctx context.Context, db tenants.Ref, to membership.Sus
 	if err != nil {
 		return err
 	}
-	v, r := m.members.View(), route.Route{Group: e.Group, Nodes: e.Nodes}
+	r := route.Route{Group: e.Group, Nodes: e.Nodes}
 	config, _, err := m.groups.Confirm(reading, r)
 	if err != nil {
 		return err
@@ -89,13 +89,10 @@ func (m *Monitor) suspend(ctx context.Context, db tenants.Ref, to membership.Sus
 		return nil
 	}
 
-	// A long read stays where it began when its replica moves.
-	nodes := slices.Concat(config.Nodes(), topology.Names(v.Cell(v.ShardFor(db.Name).Cell)))
-	slices.Sort(nodes)
 	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), nodePatience)
 	defer cancel()
 	c.Version = now.SuspensionVersion
-	work.Each(slices.Compact(nodes), fanOut, func(_ int, node string) {
+	work.Each(m.mayRun(db.Name, config.Nodes()), fanOut, func(_ int, node string) {
 		_, _ = callEndCalls.CallAround(ending, m.Peers, node, config.Nodes(), c) // or its calls end by their time limit
 	})
 	if err := tenants.AwaitWrites(ctx, m.groups, e); err != nil {
@@ -103,4 +100,13 @@ func (m *Monitor) suspend(ctx context.Context, db tenants.Ref, to membership.Sus
 			outcome.ErrUnknown, db.Name, err)
 	}
 	return nil
+}
+
+// mayRun returns the nodes that may be running a database's calls. A long read stays where it began when its
+// replica moves.
+func (m *Monitor) mayRun(name string, replicas []string) []string {
+	v := m.members.View()
+	nodes := slices.Concat(replicas, topology.Names(v.Cell(v.ShardFor(name).Cell)))
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }

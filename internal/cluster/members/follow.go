@@ -219,12 +219,15 @@ func (m *Members) updateFrom(_ context.Context, version uint64) (update, error) 
 	return update{}, nil
 }
 
-// Informed reports whether a node, which may be this one, has read the root since it started. Until then it
-// may lack a version that it once recorded, since its disk may have been emptied or restored.
+// Informed reports whether a node, which may be this one, has read the root since it started, or pulled from half
+// of its cell that had. Until then it may lack a version that it once recorded, since its disk may have been emptied or restored.
 func (m *Members) Informed(ctx context.Context, node string) bool {
 	informed, err := callInformed.Call(ctx, m.Peers, node, rpc.None{})
 	return informed && err == nil
 }
+
+// NoteInformed follows such a pull. So a cell can restart one by one while the root is away.
+func (m *Members) NoteInformed() { m.informed.Store(true) }
 
 // offer names a node that has a version of the topology.
 type offer struct {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
@@ -97,6 +98,9 @@ func (cr *creation) run(ctx context.Context, db Ref, file io.Reader) error {
 		// From here on it does not matter whether the caller stays. Giving up on a node that is
 		// making its replica would leave that replica to appear after it was destroyed.
 		err = systemsql.Harmless(cr.found(context.WithoutCancel(ctx)))
+	}
+	if err == nil {
+		err = auth.Standing(ctx)
 	}
 	// The caller may be gone, but the name must not be left reserved.
 	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), env.Patience)

@@ -99,6 +99,7 @@ func (t *Tenants) Delete(ctx context.Context, db Ref) error {
 	if err != nil && !errors.Is(err, multiraft.ErrDeleted) {
 		return err
 	}
+	t.tellEnd(End{Name: name, Route: r, Deleted: true})
 	return t.finishDeletion(ctx, name, r, tombstone)
 }
 

@@ -58,6 +58,7 @@ type Tenants struct {
 
 	created    func(ctx context.Context, name string) // may be nil
 	migrations Migrations                             // likewise
+	ended      func(End)                              // likewise
 
 	exportEdits []func(*sqlite.Conn) error
 }

@@ -91,6 +91,7 @@ func (t *Tenants) Revoke(ctx context.Context, db Ref) error {
 				outcome.ErrUnknown, name, err)
 		}
 	}
+	t.tellEnd(End{Name: name, Route: r, Epoch: e.NotBefore})
 	if err := AwaitWrites(ctx, t.groups, e); err != nil {
 		return fmt.Errorf("%w: the tokens of %q are revoked, but a write that had begun may yet "+
 			"commit; revoke them again: %v", outcome.ErrUnknown, name, err)
@@ -103,8 +104,7 @@ func (t *Tenants) Revoke(ctx context.Context, db Ref) error {
 }
 
 // AwaitWrites waits until every write that a database has begun is committed or lost. The leader
-// checks a token only as a call begins, but it answers a read of Flotilla's own only after all earlier
-// writes. A client's may overtake them.
+// answers a read of Flotilla's own only after all earlier writes. A client's may overtake them.
 func AwaitWrites(ctx context.Context, groups *remote.Groups, db directory.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
@@ -112,4 +112,22 @@ func AwaitWrites(ctx context.Context, groups *remote.Groups, db directory.Entry)
 		_, err := groups.Exec(ctx, db, hrana.SQL("SELECT 1"))
 		return err
 	})
+}
+
+// An End is a committed change after which some of a database's running calls must not go on: those with
+// tokens from before the Epoch, or all if it is Deleted.
+type End struct {
+	Name    string
+	Route   route.Route
+	Epoch   int64
+	Deleted bool
+}
+
+// OnEnd sets who hears of each End that this node brings about. It must not block.
+func (t *Tenants) OnEnd(f func(End)) { t.ended = f }
+
+func (t *Tenants) tellEnd(e End) {
+	if t.ended != nil {
+		t.ended(e)
+	}
 }

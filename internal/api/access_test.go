@@ -1,0 +1,232 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/restore"
+	"github.com/flotilla-db/flotilla/internal/cluster/usage"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/logging"
+	"github.com/flotilla-db/flotilla/internal/migrate"
+)
+
+// A heldRequest has sent its head, and keeps its body back.
+type heldRequest struct {
+	net.Conn
+	*bufio.Reader
+}
+
+var wildcard = regexp.MustCompile(`\{\w+\}`)
+
+func (f *fixture) hold(route, token string) heldRequest {
+	conn, err := net.Dial("tcp", f.addr)
+	check(f.T, err)
+	f.Cleanup(func() { conn.Close() })
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n",
+		wildcard.ReplaceAllString(route, "acme"), token)
+	return heldRequest{conn, bufio.NewReader(conn)}
+}
+
+// status is zero if the handler has panicked, as most do once they get to the fake cluster.
+func (h heldRequest) status() int {
+	response, err := http.ReadResponse(h.Reader, nil)
+	if err != nil {
+		return 0
+	}
+	return response.StatusCode
+}
+
+func TestEveryRouteRefusesATokenThatHasEndedInAnyWay(t *testing.T) {
+	secret, _ := newSecret(t)
+	admin := auth.Claims{Admin: true}
+	signed := func() (string, error) { return secret.Sign(admin, time.Hour) }
+	byID := func(id string) auth.Revoked { return auth.Revoked{IDs: []string{id}} }
+	for name, way := range map[string]struct {
+		make func() (string, error)
+		end  func(id string) auth.Revoked
+	}{
+		"expired": {
+			func() (string, error) { return secret.Sign(admin, 5*time.Second) },
+			func(string) auth.Revoked { time.Sleep(6 * time.Second); return auth.Revoked{} },
+		},
+		"revoked by its id":                   {signed, byID},
+		"revoked by the first half of its id": {signed, func(id string) auth.Revoked { return byID(id[:26]) }},
+		"revoked, and dropped from the list": {signed, func(string) auth.Revoked {
+			return auth.Revoked{Through: time.Now().Add(2 * time.Hour).Unix()}
+		}},
+		"revoked as an earlier release's": {
+			func() (string, error) {
+				claims := jwt.MapClaims{"admin": true, "jti": strings.Repeat("A", 26), "exp": time.Now().Add(time.Hour).Unix()}
+				return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret.Key("token"))
+			},
+			func(string) auth.Revoked { return byID(auth.EarlierAdmin) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := new(fakeCluster)
+			f := start(t, Options{
+				Secret: secret, Cluster: c, Backup: new(restore.Backup), Usage: new(usage.Ledger),
+				Routes: new(migrate.Migrator).Routes(), Gatherer: prometheus.NewRegistry(),
+			})
+			routes := slices.AppendSeq([]string{
+				"POST /db/acme/v2/pipeline", "POST /db/acme/v3/pipeline", "POST /db/acme/v3/cursor",
+			}, maps.Keys(f.server.administration()))
+			token, err := way.make()
+			check(t, err)
+			held := map[string]heldRequest{}
+			for _, route := range routes {
+				if !strings.HasPrefix(route, "GET ") {
+					if held[route] = f.hold(route, token); held[route].status() != http.StatusContinue {
+						t.Errorf("%s did not wait for its body", route)
+					}
+				}
+			}
+			c.known.SetRevoked(way.end(auth.IDOf(token)))
+			for route, request := range held {
+				io.WriteString(request.Conn, "{}")
+				if status := request.status(); status != http.StatusUnauthorized {
+					t.Errorf("%s, with a late body: %d", route, status)
+				}
+			}
+			for _, route := range routes {
+				if status := f.hold(route, token).status(); status != http.StatusUnauthorized {
+					t.Errorf("%s: %d", route, status)
+				}
+			}
+		})
+	}
+}
+
+// revokingCluster revokes a token in the middle of each export and import.
+type revokingCluster struct {
+	fakeCluster
+	id string
+}
+
+func (c *revokingCluster) Export(context.Context, cluster.Ref) (io.ReadCloser, int64, error) {
+	c.known.SetRevoked(auth.Revoked{IDs: []string{c.id}})
+	return http.NoBody, 0, nil
+}
+
+func (c *revokingCluster) Create(ctx context.Context, _ cluster.Ref, _ io.Reader) (string, error) {
+	c.known.SetRevoked(auth.Revoked{IDs: []string{c.id}})
+	return "", auth.Standing(ctx)
+}
+
+func TestAnExportOrACreationEndsWithItsToken(t *testing.T) {
+	secret, sign := newSecret(t)
+	token := sign(auth.Claims{Admin: true})
+	f := start(t, Options{Secret: secret, Cluster: &revokingCluster{id: auth.IDOf(token)}})
+	f.expect(f.do("PUT /v1/databases/acme", nil, "Authorization", "Bearer "+token), 401, "revoked")
+
+	f = start(t, Options{Secret: secret, Cluster: &revokingCluster{id: auth.IDOf(token)}})
+	response, err := http.ReadResponse(f.hold("GET /v1/databases/acme/export", token).Reader, nil)
+	if err == nil {
+		_, err = io.Copy(io.Discard, response.Body)
+	}
+	if err == nil {
+		t.Errorf("the export went on to its end, with status %d", response.StatusCode)
+	}
+}
+
+// loneCluster is out of touch.
+type loneCluster struct{ fakeCluster }
+
+func (*loneCluster) LearnRevocations(context.Context) auth.Awareness { return auth.OutOfTouch }
+
+func (*loneCluster) CheckDeadline(context.Context, string) error {
+	return fmt.Errorf("%w: it got to the endpoint", cluster.ErrRefused)
+}
+
+func TestANodeThatIsOutOfTouchAsksForProofOfTheSecret(t *testing.T) {
+	secret, sign := newSecret(t)
+	other, _ := newSecret(t)
+	f := start(t, Options{Secret: secret, Cluster: new(loneCluster)})
+	for _, route := range []string{"POST /v1/nodes/n1/confirm", "POST /v1/rescue", "POST /v1/databases/acme/rescue"} {
+		try := func(query, proof string) answer {
+			return f.do(route+query, strings.NewReader("{}"),
+				"Authorization", "Bearer "+sign(auth.Claims{Admin: true}), auth.ProofHeader, proof)
+		}
+		f.expect(try("", secret.Proof("")), 403, "--secret-file")
+		for _, proof := range []string{"", other.Proof("now"), secret.Proof("earlier")} {
+			f.expect(try("?deadline=now", proof), 403, "--secret-file")
+		}
+		f.expect(try("?deadline=now", secret.Proof("now")), 409, "it got to the endpoint")
+	}
+}
+
+type auditLines struct {
+	sync.Mutex
+	text []byte
+}
+
+func (l *auditLines) Write(p []byte) (int, error) {
+	l.Lock()
+	defer l.Unlock()
+	l.text = append(l.text, p...)
+	return len(p), nil
+}
+
+func (l *auditLines) take() string {
+	l.Lock()
+	defer l.Unlock()
+	defer func() { l.text = nil }()
+	return string(l.text)
+}
+
+func TestAnActIsLoggedInFullBeforeItTakesEffect(t *testing.T) {
+	secret, sign := newSecret(t)
+	var lines auditLines
+	var logged atomic.Value // when the act took effect
+	audit := logging.NewAudit(logging.NewQueue(&lines), func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, nil) })
+	f := start(t, Options{
+		Secret: secret, Audit: audit,
+		Routes: map[string]Endpoint{"POST /v1/act": func(*http.Request) (int, any, error) {
+			logged.Store(lines.take())
+			return 200, nil, nil
+		}},
+		Router: routerFunc(func(name string, c database.Call) database.Reply {
+			logged.Store(lines.take())
+			return answerOK(name, c)
+		}),
+	})
+	f.expect(f.do("POST /v1/act", nil, "Authorization", "Bearer "+sign(auth.Claims{Database: "acme"})), 403, "")
+	if audit.Flush(); lines.take() != "" {
+		t.Error("a database's token has written to the audit log")
+	}
+	admin := "Bearer " + sign(auth.Claims{Admin: true})
+	for _, test := range []struct{ request, body, want string }{
+		{"POST /db/acme/v2/pipeline", "{}", "action=sql database=acme"},
+		{"POST /v1/act?a=" + strings.Repeat("x", 600) + "&%65rase=1", "", "erase=1"},
+		{"POST /v1/act", `{"database":"globex","DATABASE":"acme"}`, "database=acme"},
+		{"POST /v1/act", `{"name":"copy","sql":"private","migrations":[{"name":"001","sql":"private"}]}`, "copy.*001"},
+		{"POST /v1/act", `{"url":"s3://me:private@bucket"}`, "s3://bucket"},
+	} {
+		f.expect(f.do(test.request, strings.NewReader(test.body), "Authorization", admin), 200, "")
+		got := logged.Load().(string)
+		if !regexp.MustCompile("msg=audit_begun .*"+test.want).MatchString(got) || strings.Contains(got, "private") {
+			t.Errorf("%.30s %s had logged %q", test.request, test.body, got)
+		}
+	}
+	f.expect(f.do("POST /v1/act?a="+strings.Repeat("x", maxAudited), nil, "Authorization", admin), 400, "URL")
+}

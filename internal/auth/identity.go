@@ -1,0 +1,44 @@
+package auth
+
+import (
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A Digest stands for a token's id where that would be too long. Zero is no token's.
+type Digest uint64
+
+func digestOf(id string) Digest { return Digest(xxh3.HashString(id)) | 1 }
+
+// stemOf stands for the random part of an id, which is unique by itself.
+func stemOf(id string) Digest {
+	stem, _, _ := strings.Cut(id, "-")
+	return digestOf(stem)
+}
+
+// An Identity is what [Revocations.Judge] needs of a token. It goes wherever the token's act does.
+// The zero value is nobody's, and never ends.
+type Identity struct {
+	// Digest is of its id. Until the cluster is upgraded, nodes tell each other no more than this.
+	Digest Digest
+	// Stem is of the id's random part, so that a revocation holds whose id has lost or changed its expiry.
+	Stem Digest
+	// ExpiresAt is in Unix microseconds.
+	ExpiresAt int64
+	// Skew is how many microseconds the clock of the node that took the token is ahead of this one's.
+	// Only that clock decides on its expiry.
+	Skew int64
+	// EarlierAdmin says that the id [EarlierAdmin] revokes it.
+	EarlierAdmin bool
+}
+
+func identityOf(id string, admin bool, expiry time.Time) Identity {
+	return Identity{
+		Digest: digestOf(id), Stem: stemOf(id), ExpiresAt: expiry.UnixMicro(),
+		EarlierAdmin: admin && expiryOf(id) == never,
+	}
+}
+
+func (t Identity) expired(now time.Time) bool { return now.UnixMicro()+t.Skew >= t.ExpiresAt }

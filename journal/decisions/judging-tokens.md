@@ -1,0 +1,18 @@
+# Judging a token as its act takes effect
+
+**Whose clock.** The leader must know a token's expiry, or a call could begin 15 s after it and run for 30. By its own clock, one fast node would refuse the good tokens of every
+database that it leads. So a forwarded call carries the clock of the node that took it, and the leader keeps the difference.
+
+**A transaction's earlier tokens** end it if they are revoked, but not if they have expired. Clients renew a token in the middle of a stream, and what it wrote while it was good is no leak.
+
+**A pair behind a cut.** Either its leader stops, or no revocation answers 200 while two nodes of a cell are silent. The second keeps two of five serving, but then a leaked token
+cannot be stopped there at all. We took the first. The loss of any two of five, or of the root's cell, costs nothing.
+
+To ask the cell before a call, as administration does, would put a round of requests before a quiet node's first call, and could refuse calls under overload. A node that reaches
+all of its mates is told of each revocation, so it extends its lease without asking. It asks only after a start, a pause or a lost peer.
+
+**SQL and administration differ** in whose word counts. For administration, half of the cell must have been in touch since they started. If SQL asked the same, a cell that loses power while the root's
+cell is away would serve no tenant. So for SQL any half will do. It is wrong only if every node of that half has missed the revocation or lost it with its disk.
+
+**Proof of the secret.** A lone restored node cannot know of a revocation, whatever it asks. But whoever may rescue it has the secret, from which the revoked token was made.
+The challenge is the deadline that those requests already carry, so the proof needs no state and lasts 10 s.
