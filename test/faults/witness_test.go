@@ -72,7 +72,7 @@ func (b *notebook) confirm(n, via *harness.Node) { confirm(b.t, n, via) }
 
 func confirm(t *testing.T, n, via *harness.Node) {
 	t.Helper()
-	cmd := harness.Command(t, "node", "confirm", n.Name, "--url", via.URL, "--token", via.Token)
+	cmd := via.Command(t, "node", "confirm", n.Name)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

@@ -3,9 +3,11 @@ package harness
 import (
 	"fmt"
 	"net/http"
+	"os/exec"
 	"path"
 	"slices"
 	"strings"
+	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 )
@@ -49,4 +51,14 @@ func (c Client) prove(r *http.Request) error {
 	}
 	r.Header.Set(auth.ProofHeader, secret.Proof(query.Get("deadline")))
 	return nil
+}
+
+// Command prepares `flotilla` with these arguments for the client's node, as an operator who has the secret would.
+func (c Client) Command(t testing.TB, args ...string) *exec.Cmd {
+	t.Helper()
+	cmd := Command(t, append(args, "--url", c.URL, "--token", c.Token)...)
+	if c.secretFile != nil {
+		cmd.Env = append(cmd.Env, "FLOTILLA_SECRET_FILE="+*c.secretFile)
+	}
+	return cmd
 }

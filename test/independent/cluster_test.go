@@ -333,7 +333,9 @@ func (c *cluster) cli(at *node, args ...string) *exec.Cmd {
 	if c.tls != nil {
 		args = append(args, "--ca-file", c.certFile())
 	}
-	return exec.Command(c.binary, append(args, "--url", at.url, "--token", c.admin)...)
+	cmd := exec.Command(c.binary, append(args, "--url", at.url, "--token", c.admin)...)
+	cmd.Env = append(cmd.Environ(), "FLOTILLA_SECRET_FILE="+c.secret)
+	return cmd
 }
 
 func (c *cluster) confirm(nodes ...*node) {

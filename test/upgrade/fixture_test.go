@@ -102,7 +102,7 @@ func run(t *testing.T, cmd *exec.Cmd) string {
 }
 
 func command(t *testing.T, at *harness.Node, args ...string) *exec.Cmd {
-	return harness.Command(t, append(args, "--url", at.URL, "--token", at.Token)...)
+	return at.Command(t, args...)
 }
 
 func awaitHealthy(t *testing.T, c *harness.Cluster) {

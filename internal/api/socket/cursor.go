@@ -13,8 +13,8 @@ import (
 // cursor holds the result of a batch, which the client fetches in parts. Nothing may be shown before
 // the batch has committed, so all of it is here, or else waits in a file at the node that ran it.
 type cursor struct {
-	id     int32
-	stream *stream
+	id       int32
+	stream   *stream
 	standing func() error // of the token that opened it
 
 	// These belong to the stream's goroutine.
