@@ -209,7 +209,7 @@ func writeExport(ctx context.Context, f disk.File, tempDir string, w io.Writer) 
 	if size == 0 { // it was never written
 		source = bytes.NewReader(sqlite.EmptyDatabase())
 	}
-	clean, err := sqlite.Export(ctx, source, database.FileOptions(tempDir), database.EraseOldResults)
+	clean, err := sqlite.Export(ctx, source, database.FileOptions(tempDir), database.EraseResults)
 	if err != nil {
 		return err
 	}

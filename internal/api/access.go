@@ -87,9 +87,6 @@ type callerKey struct{}
 // callerOf is for requests that have passed [Server.guarded].
 func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(*caller) }
 
-// seesRows reports whether the caller may be shown text that a tenant or SQLite wrote.
-func (c *caller) seesRows() bool { return c.who.Scope == "" }
-
 // judge returns why the request may not go on, if there is a reason. It asks other nodes once a second at most.
 func (c *caller) judge(r *http.Request) (p *admission.Problem) {
 	if time.Since(c.authorized) < time.Second {
@@ -133,6 +130,9 @@ func (s *Server) guarded(next http.HandlerFunc) http.HandlerFunc {
 			}
 			trust(r, true)
 			next(w, r)
+		}
+		if who.Scope != "" {
+			r = r.WithContext(auth.WithoutRows(r.Context()))
 		}
 		c := &caller{server: s, who: who, authorized: time.Now()}
 		if r = r.WithContext(context.WithValue(r.Context(), callerKey{}, c)); stranger || !isAct(r) {

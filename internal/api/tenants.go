@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
@@ -89,7 +90,7 @@ func (o usageRoutes) usage(r *http.Request) (int, any, error) {
 // queries shows the values in a statement's text only to those who may read the rows.
 func (o usageRoutes) queries(r *http.Request) (int, any, error) {
 	list, err := o.o.Activity.Queries(r.Context())
-	if !callerOf(r).seesRows() {
+	if !auth.SeesRows(r.Context()) {
 		for i, q := range list.Queries {
 			list.Queries[i].SQL = sqltext.Redact(q.SQL)
 		}

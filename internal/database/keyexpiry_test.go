@@ -105,7 +105,7 @@ func TestAKeyOfAnEarlierReleaseStillProtects(t *testing.T) {
 		return header[:len(header)-1]
 	})
 	h.keyed("k").expect("ok ok", insertTwo, closeStream)
-	exported := newFake(t, Options{}) // nothing tells how old the result is
+	exported := newFake(t, Options{})
 	exported.install(1, h.exportErased())
 	exported.keyed("k").expect(tooLate, insertTwo, closeStream)
 	for i := range 3 {
@@ -193,17 +193,17 @@ func TestNoSQLReadsAStoredResult(t *testing.T) {
 	(&client{h: h, call: Call{Key: "small", ReadOnly: true}}).expect("IDEMPOTENCY_MISMATCH ok", repeat...)
 }
 
-func (h *fakeHost) exportErased() []byte { return h.exportWith(h.m.EraseExpiredResults) }
+func (h *fakeHost) exportErased() []byte { return h.exportWith(EraseResults) }
 
-func TestAFileFromABackupHasNoOldResult(t *testing.T) {
-	for age, want := range map[time.Duration]string{time.Minute: "ok ok", time.Hour: tooLate} {
+func TestAnExportHasNoResultOfAnyAge(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Hour} {
 		file := withRow(t, func(r keyRecord) []byte {
 			r.wall -= uint64(age.Milliseconds())
 			return r.appendHeader(nil)
-		}).exportWith(EraseOldResults)
+		}).exportWith(EraseResults)
 		h := newFake(t, Options{KeyLifetime: 2 * time.Hour})
 		h.install(1, file)
-		h.keyed("k").expect(want, insertTwo, closeStream)
+		h.keyed("k").expect(tooLate, insertTwo, closeStream)
 		h.expect("0", count)
 	}
 }
@@ -282,8 +282,7 @@ func TestAnExportKeepsKeysOfEveryAge(t *testing.T) {
 	h = newFake(t, Options{})
 	h.install(1, file)
 	for i := range keys {
-		want := map[bool]string{true: tooLate, false: "ok ok"}[i < 2*keys/3]
-		h.keyed(fmt.Sprint(i)).expect(want, insert, closeStream)
+		h.keyed(fmt.Sprint(i)).expect(tooLate, insert, closeStream)
 	}
 	h.expect(fmt.Sprint(1+keys), count)
 }

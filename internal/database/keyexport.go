@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	selectHeaders = "SELECT id, at, length(record), " + recordHeader + " FROM " + keyTableName +
+	selectHeaders = "SELECT id, length(record), " + recordHeader + " FROM " + keyTableName +
 		" WHERE id > ? ORDER BY id LIMIT ?"
 	updateRecord = "UPDATE " + keyTableName + " SET record = ? WHERE id = ?"
 
@@ -17,22 +17,15 @@ const (
 	erasureBatch = 1 << 20
 )
 
-// EraseExpiredResults is an edit for [sqlite.Export]. It keeps every key, and puts zeros in the place of
-// the results that have expired: a database that is idle has not deleted its last ones.
-func (m *Manager) EraseExpiredResults(conn *sqlite.Conn) error {
-	k := &keyTable{m: m, conn: conn}
+// EraseResults is an edit for [sqlite.Export]. It keeps every key, so that no repeat runs, and puts zeros in
+// the place of its result, which may hold rows that have been deleted since.
+func EraseResults(conn *sqlite.Conn) error {
+	k := &keyTable{m: &Manager{options: Options{KeyLifetime: defaultKeyLifetime}, born: time.Now()}, conn: conn}
 	err := k.open()
 	for after := int64(-1); err == nil && k.exists && after < k.last; {
 		after, err = k.eraseBatch(after)
 	}
 	return err
-}
-
-// EraseOldResults is the same for a file that is exported without a node, as from a backup. It goes by
-// the default lifetime.
-func EraseOldResults(conn *sqlite.Conn) error {
-	m := &Manager{options: Options{KeyLifetime: defaultKeyLifetime}, born: time.Now()}
-	return m.EraseExpiredResults(conn)
 }
 
 // eraseBatch returns the last row that it has dealt with. A record keeps its size, so SQLite
@@ -50,11 +43,9 @@ func (k *keyTable) eraseBatch(after int64) (last int64, err error) {
 			return
 		}
 		last = row.Column(0).Int
-		// Nothing tells the age of a row without a date.
-		r, _ := parseKeyRecord(row.Column(3).Bytes)
-		if len(r.response) > 0 && (r.wall == 0 || k.resultExpired(row.Column(1).Int, r)) {
-			batch = append(batch, erasure{last, row.Column(2).Int, r.check})
-			bytes += row.Column(2).Int
+		if r, _ := parseKeyRecord(row.Column(2).Bytes); len(r.response) > 0 {
+			batch = append(batch, erasure{last, row.Column(1).Int, r.check})
+			bytes += row.Column(1).Int
 		}
 	}, sqlite.Int(after), sqlite.Int(expiryBatch))
 	if err != nil || len(batch) == 0 {

@@ -9,8 +9,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -242,10 +244,20 @@ func (m *Migrator) serveFailures(r *http.Request) (int, any, error) {
 		r.Context(), h.ids(), r.URL.Query().Get("after"), failuresPerPage)
 	page := FailurePage{Failures: make([]Failure, len(entries))}
 	for i, e := range entries {
-		page.Failures[i] = Failure{e.Name, h[h.indexOfID(e.Schema.Refused)].name, e.Schema.Refusal}
+		page.Failures[i] = Failure{e.Name, h[h.indexOfID(e.Schema.Refused)].name, shownRefusal(r.Context(), e.Schema.Refusal)}
 		if more {
 			page.Next = e.Name
 		}
 	}
 	return http.StatusOK, page, err
+}
+
+var sqliteCode = regexp.MustCompile(`^SQLITE_[A-Z_]+: `)
+
+// shownRefusal keeps a database's own words from those who may not see its rows.
+func shownRefusal(ctx context.Context, refusal string) string {
+	if auth.SeesRows(ctx) {
+		return refusal
+	}
+	return sqliteCode.FindString(refusal) + "only an admin token is shown the message, which may quote rows"
 }

@@ -146,7 +146,9 @@ static int on_authorize(
 	switch (action) {
 	case SQLITE_READ:
 		if (may_be_hidden(a, b)) break;
+		return SQLITE_OK;
 	case SQLITE_SELECT:
+		if (trigger) break; // see joins.go
 	case SQLITE_RECURSIVE:
 	case SQLITE_TRANSACTION:
 	case SQLITE_SAVEPOINT:
@@ -154,7 +156,7 @@ static int on_authorize(
 	}
 	FL_SHIELD;
 	uintptr_t self = ((fl_conn *)arg)->self;
-	return goAuthorize(self, action, (char *)a, (char *)b, (char *)schema, trigger != 0);
+	return goAuthorize(self, action, (char *)a, (char *)b, (char *)schema, (char *)trigger);
 }
 
 static int confine(fl_conn *c) {

@@ -121,6 +121,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			return s, rest, err
 		}
 		if a, rest := schema.ParseAlteration(sql); a != nil {
+			c.guard.joins.known = false
 			s, _, err := c.prepare([]byte("BEGIN IMMEDIATE")) // never run, but described alike
 			if err == nil {
 				s.verb, s.alteration = define, a
@@ -151,6 +152,12 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			s.Release()
 			return nil, nil, err
 		}
+	}
+	if err := checkJoins(c, sql); err != nil {
+		s.Release()
+		return nil, nil, err
+	} else if verb == define {
+		c.guard.joins.note(sql)
 	}
 	s.verb, s.dropped, s.altered, s.counts = verb, c.guard.dropped, c.guard.altered, c.guard.counts
 	s.writes, s.revisits = c.guard.writes, c.guard.revisits

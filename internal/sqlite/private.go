@@ -5,6 +5,9 @@ package sqlite
 // migrations, and with them a tenant's views and virtual tables. To refuse it would fail the tools that
 // read every table.
 
+// privateTable is the one that has such a column.
+const privateTable = ReservedPrefix + "_keys"
+
 // QueryPrivate is Query for SQL that may read private columns. It must involve no object of a tenant's.
 func (c *Conn) QueryPrivate(sql string, args []Value, row func(*Stmt)) error {
 	c.guard.private = true

@@ -30,6 +30,7 @@ type guard struct {
 	switched  bool // it has set one of SwitchNames
 	compiling bool // and not running
 	defined   bool // the open transaction may have changed the schema
+	joins     storedJoins
 	sighting
 
 	// These wait for Conn.Leave.
@@ -43,31 +44,39 @@ type sighting struct {
 	// It must be compiled each time: many a PRAGMA is answered then, and the guard must see
 	// whatever redefines the schema.
 	volatile    bool
-	dropped     string   // a table
-	altered     string   // a table
-	created     string   // a table, or that of an index
-	ignored     bool     // it is a setting
-	defines     bool     // a table is created or altered
-	counts      bool     // one of its triggers or views calls changes()
-	asksVersion bool     // see dataVersionRefusal
-	writes      []string // the tenant's tables that it inserts into or updates, by triggers and keys too
-	revisits    []string // the tables that its triggers read, update or delete from
-	suspects    []string // see admitRead
-	instead     string   // the SQL that answers this PRAGMA
+	dropped     string          // a table
+	altered     string          // a table
+	created     string          // a table, or that of an index
+	ignored     bool            // it is a setting
+	defines     bool            // a table is created or altered
+	counts      bool            // one of its triggers or views calls changes()
+	asksVersion bool            // see dataVersionRefusal
+	writes      []string        // the tenant's tables that it inserts into or updates, by triggers and keys too
+	revisits    []string        // the tables that its triggers read, update or delete from
+	suspects    []string        // see admitRead
+	within      map[string]bool // the triggers and views whose SQL it has
+	instead     string          // the SQL that answers this PRAGMA
 	refusal     string
 }
 
 func (s *sighting) isSuspect() bool { return s.asksVersion || len(s.suspects) > 0 }
 
 //export goAuthorize
-func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger C.int) (
+func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema, trigger *C.char) (
 	verdict C.int) {
 	c := cgo.Handle(conn).Value().(*Conn)
 	defer c.contain(&verdict, C.SQLITE_DENY)
 	if c.guard.off {
 		return C.SQLITE_OK
 	}
-	if inTrigger != 0 && c.guard.compiling && (action == C.SQLITE_READ || action == C.SQLITE_UPDATE || action == C.SQLITE_DELETE) {
+	inTrigger := trigger != nil
+	if inTrigger && c.guard.compiling {
+		if c.guard.within == nil {
+			c.guard.within = map[string]bool{}
+		}
+		c.guard.within[C.GoString(trigger)] = true
+	}
+	if inTrigger && c.guard.compiling && (action == C.SQLITE_READ || action == C.SQLITE_UPDATE || action == C.SQLITE_DELETE) {
 		if table := C.GoString(a); !slices.Contains(c.guard.revisits, table) {
 			c.guard.revisits = append(c.guard.revisits, table)
 		}
@@ -76,7 +85,7 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger
 		if c.readsAsNull(C.GoString(a), C.GoString(b)) {
 			return C.SQLITE_IGNORE
 		}
-		if c.admitRead(C.GoString(a), C.GoString(b), inTrigger != 0) {
+		if c.admitRead(C.GoString(a), C.GoString(b), inTrigger) {
 			return C.SQLITE_OK
 		}
 		return C.SQLITE_DENY
@@ -84,9 +93,9 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger
 	if action == C.SQLITE_PRAGMA && !c.admitPragma(strings.ToLower(C.GoString(a)), b) {
 		return C.SQLITE_IGNORE
 	}
-	refusal := c.authorize(action, a, b, C.GoString(schema), inTrigger != 0)
+	refusal := c.authorize(action, a, b, C.GoString(schema), inTrigger)
 	if refusal == "" {
-		c.observe(action, a, b, inTrigger != 0)
+		c.observe(action, a, b, inTrigger)
 		return C.SQLITE_OK
 	}
 	c.guard.refusal = refusal

@@ -116,3 +116,23 @@ func TestEachActAndEachAdminSQLCallHasOneAuditLine(t *testing.T) {
 		return nil
 	})
 }
+
+func TestOnlyAnAdminTokenSeesWhatADatabaseSaidToAMigration(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1, Secure: true})
+	n := c.Nodes[0]
+	create(t, c, "victim")
+	must(n.Exec("victim", "INSERT INTO t VALUES ('"+confidential+"')"))
+	admin(t, n, "POST /v1/migrations", map[string]string{"name": "001", "sql": "UPDATE t SET v = json_extract('{}', v)"}, nil)
+	const failures = "GET /v1/migrations/001/failures"
+	c.Eventually("it fails", func() error {
+		if _, body := send(n, c.Token, failures, nil); !strings.Contains(body, confidential) {
+			return fmt.Errorf("an admin token sees %s", body)
+		}
+		return nil
+	})
+	_, body := send(n, createToken(t, c, "observe", "dashboard").Token, failures, nil)
+	if strings.Contains(body, confidential) || !strings.Contains(body, "SQLITE_ERROR") {
+		t.Errorf("the scope observe sees %s", body)
+	}
+}

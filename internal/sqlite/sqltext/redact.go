@@ -35,30 +35,24 @@ func Redact(sql string) string {
 	return out.String()
 }
 
-// SQLite takes text in double quotes for a string if no column has that name. Without the schema, only its
-// position can tell, and to hide all would leave nothing of an ORM's statement.
+// A client may have meant text in double quotes for a string. Without the schema only its position can tell, so
+// it is kept only where nothing but a name can stand.
 type position struct {
-	last  string // token, in upper case
-	depth int    // of parentheses
-	// list is the depth inside the list of an IN or the rows of a VALUES, or zero.
-	list int
+	last, beforeLast string // tokens, in upper case
+	// target is set from INTO to the end of its list of columns, or to the first word of what it inserts.
+	target bool
 }
 
-var beforeValues = strings.Fields("= < > | IS LIKE GLOB MATCH REGEXP BETWEEN THEN ELSE DEFAULT")
+var (
+	beforeNames  = strings.Fields(". INTO UPDATE SET JOIN TABLE INDEX VIEW TRIGGER COLUMN AS")
+	afterTargets = strings.Fields(") ; VALUES SELECT WITH DEFAULT SET")
+)
 
 func (p *position) takesValue() bool {
-	return p.list > 0 && p.depth >= p.list || slices.Contains(beforeValues, p.last)
+	return !p.target && !slices.Contains(beforeNames, p.last) && (p.last != "FROM" || p.beforeLast == "DISTINCT")
 }
 
 func (p *position) pass(token []byte) {
-	switch p.last = Upper(string(token)); {
-	case p.last == "(":
-		p.depth++
-	case p.last == ")":
-		p.depth--
-	case (p.last == "IN" || p.last == "VALUES") && (p.list == 0 || p.depth < p.list):
-		p.list = p.depth + 1
-	case p.depth < p.list && p.last != ",":
-		p.list = 0
-	}
+	p.beforeLast, p.last = p.last, Upper(string(token))
+	p.target = p.last == "INTO" || p.target && !slices.Contains(afterTargets, p.last)
 }

@@ -16,3 +16,13 @@ func Standing(ctx context.Context) error {
 	}
 	return nil
 }
+
+type blindKey struct{}
+
+// WithoutRows marks the work of a caller who may not see tenants' rows.
+func WithoutRows(ctx context.Context) context.Context {
+	return context.WithValue(ctx, blindKey{}, true)
+}
+
+// SeesRows reports whether the caller may be shown text that a tenant or SQLite wrote, which can quote any value.
+func SeesRows(ctx context.Context) bool { return ctx.Value(blindKey{}) == nil }
