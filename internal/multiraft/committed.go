@@ -19,10 +19,13 @@ type Committed struct {
 	// Founded has the group's first File, and a Time before which nobody could use it. It is nil unless this
 	// process has founded the replica.
 	Founded *commit.Position
-	// Current says that it leads a published group, reaches a majority, and has in its file all that was
-	// ever acknowledged, as far as it can tell without asking. Otherwise its Position is zero.
+	// Current says that it leads a published group, reaches a majority, and has in its file all that
+	// earlier leaders acknowledged, as far as it can tell without asking. Otherwise its Position is zero.
 	Current bool
 	commit.Position
+	// Overtaken is zero unless followers have committed entries that the leader's own disk, and so its file,
+	// still lacks. None of those was acknowledged before that time, which is by the clock of the tap.
+	Overtaken int64
 	// Retains says that its log keeps entries which only a consumer may need. See [Retainer].
 	Retains bool
 }
@@ -36,6 +39,9 @@ func (g *group) committed() Committed {
 		g.file.Readable(g.log.Applied()) && !g.file.Unpublished(); c.Current {
 		c.Position = g.file.Position()
 		c.Term, c.Time = g.lead.term, g.n.loop.Wall().UnixMicro()
+		if g.log.Commit() > g.log.Applied() {
+			c.Overtaken = g.file.Overtaken()
+		}
 	}
 	return c
 }

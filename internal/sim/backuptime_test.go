@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/saver"
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
@@ -28,6 +30,46 @@ func TestAWriteIsNotDatedAfterItsAnswer(t *testing.T) {
 		s.expect(err, nil)
 		if now, _ := s.leader().process.engine.Committed(s.db.id); got.Index < now.Changed {
 			s.failf("backup: entry %d had been answered, and the state of that time ends at %d", now.Changed, got.Index)
+		}
+	})
+}
+
+// save has a node's saver save the present, and returns its answer.
+func (s *backedScene) save(n *node) (saved saver.Saved) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), 3*time.Second)
+	defer cancel()
+	answer, at := make(chan saver.Saved, 1), s.savers[n]
+	go func() {
+		saved, _ := at.Save(ctx, s.db.id, time.Time{})
+		answer <- saved
+	}()
+	s.turn.Unlock()
+	time.Sleep(time.Millisecond) // in which the node learns nothing
+	s.turn.Lock()
+	for len(answer) == 0 && s.err == nil {
+		s.pass(time.Second)
+	}
+	if s.err == nil {
+		saved = <-answer
+	}
+	return saved
+}
+
+func TestALeaderWithASlowDiskCountsNoWriteAsSavedThatItsFileLacks(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		leader := s.leader()
+		before, _ := leader.process.engine.Committed(s.db.id)
+		leader.diskDelay = 100 * time.Millisecond
+		s.expect(s.write(leader), nil)
+		leader.diskDelay = 0
+		s.turn.Unlock()
+		time.Sleep(time.Second)
+		report := s.savers[leader].Report(s.t.Context())
+		s.turn.Lock()
+		s.check(report.Lag >= time.Second || len(report.Revisions) == 0, "the lag leaves out an acknowledged write")
+		if saved := s.save(leader); !saved.Enough || saved.Head.Changed <= before.Changed {
+			s.failf("backup: a write followed entry %d, and the present is saved as %+v", before.Index, saved)
 		}
 	})
 }

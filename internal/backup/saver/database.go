@@ -236,6 +236,9 @@ type presence struct {
 func (s *Saver) see(r Replica, at, began time.Time) *database {
 	d := s.databases[r.Group]
 	seen := sighting{backup.Point{Term: r.Term, Index: r.Index, Time: r.Time, Changed: r.Changed}, at}
+	if overtaken := time.UnixMicro(r.Overtaken); r.Overtaken != 0 && overtaken.Before(at) {
+		seen.at = overtaken
+	}
 	if d != nil && d.File == r.File {
 		seen.Content = d.now.Content
 	} else {

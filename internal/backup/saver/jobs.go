@@ -216,13 +216,8 @@ func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was datab
 		return nil
 	}
 	look := func() (now backup.Point, suspect bool) {
-		s.scan()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if d := s.databases[was.Group]; d != nil && d.Term == was.Term {
-			return d.now.Point, slices.ContainsFunc(h.All(), foreign(d.now.Point))
-		}
-		return now, false
+		d, is := s.sight(was.Group)
+		return is.now.Point, d != nil && is.Term == was.Term && slices.ContainsFunc(h.All(), foreign(is.now.Point))
 	}
 	if _, suspect := look(); !suspect { // it has just moved on
 		return nil
@@ -304,7 +299,7 @@ func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 		from.Time = max(from.Time, was.fileSavedAt.UnixMicro())
 	}
 	if was.base == soundBase {
-		if err := s.saveChangesUpTo(ctx, d, to); err != nil {
+		if err := s.saveChanges(ctx, d); err != nil {
 			return err
 		}
 	}
@@ -323,7 +318,7 @@ func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 		if was.base == brokenOff || was.base == noBase && was.bytes > was.document.Size {
 			d.wantPlan() // to count the gap
 		}
-		d.savedUpTo(pinnedAt)
+		d.credit(was.now)
 		d.extend()
 	})
 	return nil

@@ -2,6 +2,7 @@ package saver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -55,9 +56,18 @@ func (d *database) mended(o backup.Object) {
 	d.extend()
 }
 
-// saveChangesUpTo brings a chain to the point of its next base, as far as the buffer and the log allow. That must
-// come first: only the newest base's chain is mended, so a crash would leave a gap before it for good.
-func (s *Saver) saveChangesUpTo(ctx context.Context, d *database, to backup.Point) error {
+// saveChanges brings a chain to the confirmed present, as far as the buffer and the log allow. That must precede its
+// next base. Only the newest base's chain is mended, so a crash would leave a gap before it for good. And readers
+// take the base's time as proof that no earlier write is still on its way.
+func (s *Saver) saveChanges(ctx context.Context, d *database) error {
+	if err := s.o.Source.Confirm(ctx, d.Group); err != nil {
+		return err
+	}
+	led, present := s.sight(d.Group)
+	if led != d {
+		return errors.New("the node no longer leads it")
+	}
+	to := present.now.Point
 	head := func() backup.Point {
 		s.mu.Lock()
 		defer s.mu.Unlock()

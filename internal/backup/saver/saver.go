@@ -51,8 +51,9 @@ type Replica struct {
 	// Founded is multiraft.Committed.Founded, and Rescued says that its first file was another group's.
 	Founded *commit.Position
 	Rescued bool
-	// Retains is multiraft.Committed.Retains.
-	Retains bool
+	// Retains and Overtaken are those of a multiraft.Committed.
+	Retains   bool
+	Overtaken int64
 }
 
 // A Snapshot is a pinned file.

@@ -8,26 +8,60 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 )
 
-// SavedAt returns a time before which all of a database's writes are in the archive, and the point that
-// they lead to, if the node leads it. It waits until that is no earlier than want, or ctx ends.
-func (s *Saver) SavedAt(ctx context.Context, group uint64, want time.Time) (at time.Time, head backup.Point, ok bool) {
-	if s.Archive() == nil || !sleep(ctx, min(time.Until(want), time.Second)) {
-		return at, head, false
+// Saved is how far a database is in the archive.
+type Saved struct {
+	// All writes that were acknowledged before Time are, and lead to Head.
+	Time time.Time
+	Head backup.Point
+	// Enough says that this is as far as was wanted.
+	Enough bool
+}
+
+// Save waits until a database is saved up to a time, or with none up to the present, or until ctx ends. It first
+// has the node prove that it leads, since one that was paused or has a slow disk may not know of the last writes.
+func (s *Saver) Save(ctx context.Context, group uint64, upTo time.Time) (saved Saved, _ error) {
+	sleep(ctx, min(time.Until(upTo), time.Second))
+	asked := time.Now()
+	if err := s.o.Source.Confirm(ctx, group); err != nil || s.Archive() == nil {
+		return saved, err
 	}
-	s.scan()
+	d, present := s.sight(group)
+	for ; d == nil; d, present = s.sight(group) { // its file is not ready, or it has just ceased to lead
+		if !sleep(ctx, sightEvery) {
+			return saved, nil
+		} else if err := s.o.Source.Confirm(ctx, group); err != nil {
+			return saved, err
+		}
+	}
 	hurried := false
 	s.await(ctx, func() bool {
-		d := s.databases[group]
-		if ok = d != nil; !ok {
-			return true
+		saved = Saved{Time: d.savedAt(), Head: d.head}
+		whole := d.has(present.now.Point) && (d.hasDocument() || d.documentSavedAt.After(asked))
+		if whole || saved.Time.After(asked) { // nothing later has been confirmed
+			saved.Time = asked
 		}
-		if at, head = d.savedAt(), d.head; !hurried && at.Before(want) {
+		saved.Enough = !saved.Time.Before(upTo) && (whole || !upTo.IsZero() && d.base != noBase)
+		if !saved.Enough && !hurried {
 			s.packNow.ring()
 			hurried = true
 		}
-		return !at.Before(want) && d.base != noBase || !s.mayWrite()
+		return saved.Enough || whole || s.databases[group] != d || !s.mayWrite()
 	})
-	return at, head, ok
+	return saved, nil
+}
+
+// sightEvery is how often Save looks for a database that the node leads, and cannot yet save.
+const sightEvery = 50 * time.Millisecond
+
+// sight returns a database and a copy of it as it is now, or nil unless the node leads it.
+func (s *Saver) sight(group uint64) (d *database, now database) {
+	s.scan()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d = s.databases[group]; d != nil {
+		now = *d
+	}
+	return d, now
 }
 
 // Flush waits until the changes that the node has applied so far, and the deletions that it has seen, are

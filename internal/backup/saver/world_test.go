@@ -62,7 +62,9 @@ type node struct {
 	buffer *commit.Buffer
 	spool  string
 	dead   bool
-	stop   func()
+	// believes, unless it is nil, is what it takes its replicas to be.
+	believes []Replica
+	stop     func()
 }
 
 func must(t *testing.T, err error) {
@@ -262,6 +264,9 @@ func (n *nodeSource) leads(g *group) bool { return g.leader == n.number && !n.de
 
 func (n *nodeSource) Replicas() (replicas []Replica) {
 	defer n.lock()()
+	if n.believes != nil {
+		return n.believes
+	}
 	for _, g := range n.groups {
 		r := Replica{Database: g.Database, Current: n.leads(g)}
 		if r.Current {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/saver"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -20,48 +21,34 @@ const savePatience = 3 * time.Second
 type want struct {
 	Group uint64
 	Time  time.Time
-	// Confirm has it first show that it has all that was acknowledged, which wakes the database.
+	// Confirm is always set. A leader of the last release proves that it leads only if it is.
 	Confirm bool
 }
 
 // saved is how far it has got.
-type saved struct {
-	Time   time.Time
-	Head   backup.Point
-	Enough bool
-}
+type saved = saver.Saved
 
 func (b *Backup) savedHere(ctx context.Context, w want) (saved, error) {
 	ctx, cancel := context.WithTimeout(ctx, savePatience)
 	defer cancel()
-	if w.Confirm {
-		if _, err := b.Host.Confirm(ctx, w.Group); err != nil {
-			return saved{}, err
-		}
-	}
-	if w.Time.IsZero() {
-		w.Time = time.Now()
-	}
+	var now saved
 	if s := b.saving.Load(); s != nil {
-		if at, head, ok := s.SavedAt(ctx, w.Group, w.Time); ok {
-			return saved{at, head, !at.Before(w.Time) && (head != backup.Point{} || w.Group == b.View().Root.Group)}, nil
+		var err error
+		if now, err = s.Save(ctx, w.Group, w.Time); err != nil || now.Enough {
+			return now, err
 		}
 	}
 	if status, ok := b.Host.Status(w.Group); !ok || !status.Leading {
 		return saved{}, &multiraft.NotLeaderError{Leader: status.Leader}
 	}
-	return saved{}, nil
+	return now, nil
 }
 
 // awaitSaved is zero if the database has no leader.
 func (b *Backup) awaitSaved(ctx context.Context, r route.Route, upTo time.Time) saved {
-	return b.askSaved(ctx, r, want{Group: r.Group, Time: upTo})
-}
-
-func (b *Backup) askSaved(ctx context.Context, r route.Route, w want) saved {
 	ctx, cancel := context.WithTimeout(ctx, savePatience+time.Second)
 	defer cancel()
-	answer, _, _ := remote.AtLeader(ctx, b.o.Groups, r, callSaved, w)
+	answer, _, _ := remote.AtLeader(ctx, b.o.Groups, r, callSaved, want{r.Group, upTo, true})
 	return answer
 }
 
@@ -75,7 +62,7 @@ func (b *Backup) AwaitSaved(ctx context.Context, name string) bool {
 	if name != "" {
 		r, err = b.o.Groups.Locate(ctx, name)
 	}
-	return err == nil && b.askSaved(ctx, r, want{Group: r.Group, Confirm: true}).Enough
+	return err == nil && b.awaitSaved(ctx, r, time.Time{}).Enough
 }
 
 // History is what can be restored of a name.

@@ -43,7 +43,7 @@ func (s *source) Replicas() (replicas []saver.Replica) {
 		r := saver.Replica{
 			Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
 			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0,
-			Founded: c.Founded, Rescued: c.Config.Settings.Origin.Group != 0, Retains: c.Retains,
+			Founded: c.Founded, Rescued: c.Config.Settings.Origin.Group != 0, Retains: c.Retains, Overtaken: c.Overtaken,
 		}
 		if c.Retains {
 			for _, m := range c.Config.Members {

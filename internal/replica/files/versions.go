@@ -38,6 +38,9 @@ func (f *File) NoteCommitted(index uint64) {
 	}
 }
 
+// Overtaken returns when a leader learned of the first commit that its file still lacks, or 1 if that was not noted.
+func (f *File) Overtaken() int64 { return max(timeOf(f.commitTimes, f.log.Applied()+1), 1) }
+
 // timeOf returns zero for an entry whose commit has not been noted.
 func timeOf(times []commitTime, index uint64) int64 {
 	for _, c := range times {
