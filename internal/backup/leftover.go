@@ -2,11 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"path"
-	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -15,18 +16,19 @@ import (
 )
 
 // A node that restarts while the store is away finds in its spool the packs that it had not sent, and the
-// archive's key to make more with. None of that was synced, so it counts only if it is authentic.
+// archive's key to make more with. Not all of that was synced, so it counts only if it is authentic.
 
 // spoolStore reads a spool's files as if they were the archive's objects. It can do nothing else.
 type spoolStore struct {
 	store.Store
-	on SpoolDisk
+	on    SpoolDisk
+	until time.Time // its reading gives way
 }
 
 func (s spoolStore) Get(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	f, err := s.on.FS.Open(path.Base(key), disk.Existing)
+	f, err := s.on.FS.Open(path.Base(key), disk.Existing|disk.Scattered)
 	if err != nil {
-		return nil, err
+		return nil, asRot(err)
 	}
 	size, _ := f.Size() // or else it seems cut short
 	if length == store.Rest || length > size-offset {
@@ -35,7 +37,7 @@ func (s spoolStore) Get(_ context.Context, key string, offset, length int64) (io
 	return struct {
 		io.Reader
 		io.Closer
-	}{pacedFile{f, s.on.Pacer, time.Now().Add(packPatience)}.reader(offset, length), f}, nil
+	}{pacedFile{f, s.on.Pacer, s.until}.reader(offset, length), f}, nil
 }
 
 // KeepKey leaves the archive's key in the spool, sealed as in the store, for [Reopen].
@@ -57,46 +59,73 @@ func Reopen(ctx context.Context, at store.Location, secret *auth.Secret, on Spoo
 	return &Archive{location: at, store: s, run: random(4), key: doc.Key, Started: doc.Started}, err
 }
 
-// SendLeftovers uploads the packs of earlier processes that the archive lacks, and drops them all. It may be repeated.
-func (s *Spool) SendLeftovers(ctx context.Context) error {
+// leftovers returns the packs of earlier processes, each run's in order, without their sections.
+func (s *Spool) leftovers() (packs []*Pack, _ error) {
 	names, err := s.FS.List(".")
-	if err != nil {
-		return err
-	}
-	sent, err := s.archive.ListPacks(ctx, s.node)
-	broken := "" // the run that has a damaged pack, after which others would only make a hole
 	for _, name := range names {
 		p := parsePack(s.node, name)
-		if err != nil || p == nil || s.archive.WrotePack(p) {
+		if p == nil || s.archive.WrotePack(p) {
 			continue
 		}
-		if p.Run != broken && !slices.ContainsFunc(sent, func(other *Pack) bool { return other.Run == p.Run && other.Seq >= p.Seq }) {
-			if s.check(ctx, p) == nil {
-				err = s.Upload(ctx, p)
-			} else {
-				broken = p.Run
-			}
+		f, failed := s.FS.Open(name, disk.Existing)
+		if failed == nil {
+			p.Size, failed = f.Size()
+			f.Close()
 		}
-		if err == nil {
-			s.Drop(p)
+		if packs = append(packs, p); !errors.Is(asRot(failed), ErrDamaged) {
+			err = cmp.Or(err, failed)
 		}
 	}
-	return err
+	return packs, err
 }
 
-// check authenticates all of a spooled pack, and gives it its Size and sections.
-func (s *Spool) check(ctx context.Context, p *Pack) error {
-	f, err := s.FS.Open(s.path(p), disk.Existing)
+// LeftoverBytes returns how much of the disk those take, as far as that can be told.
+func (s *Spool) LeftoverBytes() (size int64) {
+	packs, _ := s.leftovers()
+	for _, p := range packs {
+		size += p.Size
+	}
+	return size
+}
+
+// SendLeftovers uploads what is sound of those that the archive lacks, and drops them all. It may be repeated.
+func (s *Spool) SendLeftovers(ctx context.Context) error {
+	packs, err := s.leftovers()
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	if p.Size, err = f.Size(); err != nil {
+	listed, err := s.archive.ListPacks(ctx, s.node)
+	if err != nil {
 		return err
+	}
+	sent := map[string]uint64{} // the last of each run
+	for _, p := range listed {
+		sent[p.Run] = p.Seq
 	}
 	local := &Archive{key: s.archive.key, store: spoolStore{on: s.SpoolDisk}}
-	if p.sections, err = local.readFooter(ctx, p.Key(), p.Size); err != nil {
-		return err
+	for _, p := range packs {
+		if p.Seq > sent[p.Run] {
+			if p.sections, err = local.readFooter(ctx, p.Key(), p.Size); err == nil {
+				err, sent[p.Run] = s.uploadAfter(ctx, p, sent[p.Run]), p.Seq
+			} else if errors.Is(err, ErrDamaged) {
+				err = nil
+			}
+		}
+		if err != nil {
+			return err
+		}
+		s.Drop(p)
 	}
-	return local.Check(ctx, Object{Kind: Log, Key: p.Key(), Size: p.Size})
+	return nil
+}
+
+// uploadAfter first uploads an empty pack for each number since the last that the archive has, if it has any.
+func (s *Spool) uploadAfter(ctx context.Context, p *Pack, last uint64) error {
+	for seq := last + 1; last > 0 && seq < p.Seq; seq++ {
+		if _, err := s.Upload(ctx, &Pack{Node: p.Node, Run: p.Run, Seq: seq, Time: p.Time}); err != nil {
+			return err
+		}
+	}
+	_, err := s.Upload(ctx, p)
+	return err
 }

@@ -144,7 +144,7 @@ func (a *Archive) missingPacks(ctx context.Context, node string, listed []*Pack)
 	}
 	for _, item := range items {
 		if p := byName[item.Name]; p != nil {
-			p.Marked = true
+			p.Marked, p.markerSize = true, item.Size
 		} else if p = parsePack(node, item.Name); p != nil {
 			gone, err := a.vanished(ctx, p.Key(), p.markerKey())
 			if gone {

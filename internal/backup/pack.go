@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -76,20 +78,28 @@ func (a *Archive) putLog(ctx context.Context, sections []section, sealed func(i 
 	Object, error) {
 	first, last := sections[0], sections[len(sections)-1]
 	o := a.newObject(tenantPrefix(first.Name, first.Group), Log, first.From, last.To)
+	var err error
+	if o.Size, err = a.putPack(ctx, o.Key, sections, sealed); err == nil {
+		err = a.putMarker(ctx, o, nil)
+	}
+	return o, err
+}
+
+// putPack uploads what writePack writes, and returns its size.
+func (a *Archive) putPack(ctx context.Context, key string, sections []section, sealed func(i int) (io.Reader, error)) (
+	int64, error) {
 	r, w := io.Pipe()
 	var size counter
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		w.CloseWithError(a.writePack(io.MultiWriter(w, &size), o.Key, sections, sealed))
+		buffered := bufio.NewWriterSize(io.MultiWriter(w, &size), 64<<10)
+		w.CloseWithError(cmp.Or(a.writePack(buffered, key, sections, sealed), buffered.Flush()))
 	}()
-	err := a.store.Put(ctx, o.Key, r)
+	err := a.store.Put(ctx, key, r)
 	r.Close()
 	<-written
-	if o.Size = int64(size); err == nil {
-		err = a.putMarker(ctx, o, nil)
-	}
-	return o, err
+	return int64(size), err
 }
 
 // PutLog saves a run by itself. It starts at from, whose Content its own From need not tell.

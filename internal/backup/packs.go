@@ -33,7 +33,9 @@ type Pack struct {
 	// Marked says that a [PackView] has found its marker.
 	Marked bool
 
-	sections []section
+	// sections are nil if neither its footer nor its marker tells of them.
+	sections   []section
+	markerSize int64
 }
 
 // Key returns where it lies in the archive.
@@ -173,7 +175,7 @@ func (ps *Packs) read(ctx context.Context) (*PackView, error) {
 	}
 	for i, p := range v.Packs {
 		// A run's packs are uploaded in order, and deleted in order.
-		if p.Damage != nil || i > 0 && v.Packs[i-1].Run == p.Run && v.Packs[i-1].Seq+1 != p.Seq {
+		if p.Damage != nil && p.sections == nil || i > 0 && v.Packs[i-1].Run == p.Run && v.Packs[i-1].Seq+1 != p.Seq {
 			v.Doubt = max(v.Doubt, p.Time)
 		}
 	}
@@ -188,23 +190,43 @@ func (ps *Packs) readFooters(ctx context.Context, packs []*Pack) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(readsAtOnce)
 	for _, p := range packs {
-		if old := known[p.Key()]; old != nil && old.Size == p.Size && old.sections != nil && ps.groups == nil {
+		if old := known[p.Key()]; old != nil && old.Size == p.Size && old.sections != nil && old.Damage == nil && ps.groups == nil {
 			p.sections = old.sections
 			continue
 		}
-		g.Go(func() (err error) {
-			switch p.sections, err = ps.archive.readFooter(ctx, p.Key(), p.Size); {
-			case errors.Is(err, store.ErrNotFound): // it has been regrouped since the listing
-			case errors.Is(err, ErrDamaged):
-				p.Damage = err
-			case err == nil && ps.groups != nil:
+		g.Go(func() error {
+			err := ps.archive.readSections(ctx, p)
+			if p.sections != nil && ps.groups != nil {
 				others := func(s section) bool { return !ps.groups(s.Group) }
-				p.sections = append([]section(nil), slices.DeleteFunc(p.sections, others)...)
-			default:
-				return err
+				p.sections = append([]section{}, slices.DeleteFunc(p.sections, others)...)
 			}
-			return nil
+			return err
 		})
 	}
 	return g.Wait()
+}
+
+// readSections gives a listed pack those of its footer, or else of its marker. It is left with neither sections nor
+// Damage only if a new listing shows that it has been regrouped.
+func (a *Archive) readSections(ctx context.Context, p *Pack) (err error) {
+	var damage error
+	if p.sections, damage = a.readFooter(ctx, p.Key(), p.Size); !errors.Is(damage, ErrDamaged) {
+		return damage
+	}
+	if p.Marked {
+		if p.sections, err = a.readFooter(ctx, p.markerKey(), p.markerSize); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	if errors.Is(damage, store.ErrNotFound) {
+		if p.sections != nil { // whoever needs one will ask again
+			return nil
+		}
+		listed, err := a.ListPacks(ctx, p.Node)
+		if !slices.ContainsFunc(listed, func(other *Pack) bool { return other.Key() == p.Key() }) {
+			return err
+		}
+	}
+	p.Damage = damage
+	return nil
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -146,6 +147,20 @@ func (k key) open(label string, sealed io.Reader) io.Reader {
 			}
 		}
 		return room.plain, last, nil
+	}}
+}
+
+// checked passes a sealed stream on as it is, and ends in io.EOF only if open would.
+func (k key) checked(label string, sealed io.Reader) io.Reader {
+	var read bytes.Buffer
+	plain := k.open(label, io.TeeReader(sealed, &read))
+	return &pieces{next: func(uint64) ([]byte, bool, error) {
+		read.Reset()
+		_, err := io.CopyN(io.Discard, plain, pieceSize)
+		if err == io.EOF {
+			return read.Bytes(), true, nil
+		}
+		return read.Bytes(), false, err
 	}}
 }
 

@@ -18,8 +18,9 @@ import (
 // regroupsAtOnce bounds the logs that are being uploaded, each of which may take a part's memory.
 const regroupsAtOnce = 4
 
-// A Spool keeps a node's packs on its disk, from when they are made until they are regrouped. Nothing in
-// it is synced: a crash may leave holes in chains, which leaders mend.
+// A Spool keeps a node's packs on its disk, from when they are made until they are regrouped. Only those that have
+// to wait are synced: a crash may leave holes in chains, which leaders mend. Nothing leaves it unless it is
+// authentic, and a section is given up only when the archive has no sound copy of it either.
 type Spool struct {
 	archive *Archive
 	node    string
@@ -50,18 +51,59 @@ func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
 	return p, err
 }
 
-// Upload sends a pack to the archive.
-func (s *Spool) Upload(ctx context.Context, p *Pack) error {
-	f, err := s.open(p, disk.Existing, time.Now().Add(packPatience))
+// Sync makes a pack outlast a power loss.
+func (s *Spool) Sync(p *Pack) error {
+	f, err := s.FS.Open(s.path(p), disk.Existing)
 	if err != nil {
 		return err
 	}
+	return cmp.Or(f.Sync(), f.Close(), s.FS.SyncDir("."))
+}
+
+// Upload sends a pack to the archive, and returns it as it is there: without the sections that have rotted. It is
+// sent even if none is left, since a hole in the numbers would look like a loss in the store.
+func (s *Spool) Upload(ctx context.Context, p *Pack) (*Pack, error) {
+	err := s.uploadWhole(ctx, p)
+	if errors.Is(err, ErrDamaged) {
+		p, err = s.uploadSound(ctx, p)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, s.archive.MarkPack(ctx, p)
+}
+
+func (s *Spool) uploadWhole(ctx context.Context, p *Pack) error {
+	f, err := s.open(p, disk.Existing, time.Now().Add(packPatience))
+	if err != nil {
+		return asRot(err)
+	}
 	defer f.Close()
 	defer f.Evict(p.Size) // it is not read again for minutes, and the tenants have a use for the memory
-	if err := s.archive.store.Put(ctx, p.Key(), f.reader(0, p.Size)); err != nil {
-		return err
+	all := f.reader(0, p.Size)
+	_, err = s.archive.putPack(ctx, p.Key(), slices.Clone(p.sections), func(i int) (io.Reader, error) {
+		return s.archive.key.checked(p.sections[i].label(), io.LimitReader(all, p.sections[i].Size)), nil
+	})
+	return err
+}
+
+func (s *Spool) uploadSound(ctx context.Context, p *Pack) (_ *Pack, err error) {
+	var sound []part
+	sent := &Pack{Node: p.Node, Run: p.Run, Seq: p.Seq, Time: p.Time}
+	for _, section := range p.sections {
+		found := part{section: section, pack: p}
+		switch err := s.find(ctx, &found); {
+		case errors.Is(err, ErrDamaged):
+		case err != nil || found.archived: // an earlier attempt has got that far, and must not be overwritten
+			return p, err
+		default:
+			sound, sent.sections = append(sound, found), append(sent.sections, section)
+		}
 	}
-	return s.archive.MarkPack(ctx, p)
+	sealed, done := s.readParts(ctx, sound)
+	defer done()
+	sent.Size, err = s.archive.putPack(ctx, p.Key(), sent.sections, sealed)
+	return sent, err
 }
 
 // Adopt downloads a pack of a [PackView] that its own process has not regrouped.
@@ -86,6 +128,8 @@ type part struct {
 	section
 	pack  *Pack
 	until time.Time // its reading gives way
+	// archived says that only the archive's copy of it is sound.
+	archived bool
 }
 
 // Regroup moves the sections of some spooled packs, which must be in order, into a log for each unbroken
@@ -102,7 +146,7 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	byGroup, until := map[uint64][]part{}, time.Now().Add(regroupPatience)
 	for _, p := range packs {
 		for _, section := range p.sections {
-			byGroup[section.Group] = append(byGroup[section.Group], part{section, p, until})
+			byGroup[section.Group] = append(byGroup[section.Group], part{section: section, pack: p, until: until})
 		}
 	}
 	g, uploading := errgroup.WithContext(ctx)
@@ -127,7 +171,7 @@ func (s *Spool) regroup(ctx context.Context, parts []part) error {
 	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.From.Index, b.From.Index) })
 	var run []part
 	for _, p := range parts {
-		switch err := s.authenticate(ctx, p); {
+		switch err := s.find(ctx, &p); {
 		case errors.Is(err, ErrDamaged):
 			err = s.archive.noteLoss(ctx, tenantPrefix(p.Name, p.Group), p.object(p.pack), err)
 			if err != nil {
@@ -148,15 +192,43 @@ func (s *Spool) regroup(ctx context.Context, parts []part) error {
 	return s.upload(ctx, run)
 }
 
-// authenticate keeps a section that has rotted from spoiling the log of its neighbours.
-func (s *Spool) authenticate(ctx context.Context, p part) error {
-	f, err := s.open(p.pack, disk.Existing, p.until)
-	if err != nil {
-		return err
+// find looks for an authentic copy of a part, and fails with [ErrDamaged] if neither the spool nor the archive has one.
+func (s *Spool) find(ctx context.Context, p *part) error {
+	authenticate := func() error {
+		sealed, err := s.readPart(ctx, *p)
+		if err != nil {
+			return err
+		}
+		defer sealed.Close()
+		return discard(s.archive.key.open(p.label(), sealed))
 	}
-	defer f.Close()
-	err = discard(s.archive.key.open(p.label(), f.reader(p.Offset, p.Size)))
-	return cmp.Or(ctx.Err(), blame(p.pack.Key(), err))
+	err := authenticate()
+	if p.archived = errors.Is(err, ErrDamaged); p.archived {
+		err = blame(p.pack.Key(), authenticate())
+	}
+	return cmp.Or(ctx.Err(), err)
+}
+
+func (s *Spool) readPart(ctx context.Context, p part) (io.ReadCloser, error) {
+	from := store.Store(spoolStore{on: s.SpoolDisk, until: p.until})
+	if p.archived {
+		from = s.archive.store
+	}
+	return from.Get(ctx, p.pack.Key(), p.Offset, p.Size)
+}
+
+// readParts returns a function that opens each in the place of the last, and one that closes the last.
+func (s *Spool) readParts(ctx context.Context, parts []part) (sealed func(i int) (io.Reader, error), done func()) {
+	last := io.NopCloser(nil)
+	return func(i int) (io.Reader, error) {
+		r, err := s.readPart(ctx, parts[i])
+		if err != nil {
+			return nil, err
+		}
+		last.Close()
+		last = r
+		return s.archive.key.checked(parts[i].label(), r), nil
+	}, func() { last.Close() }
 }
 
 func (s *Spool) upload(ctx context.Context, run []part) error {
@@ -167,16 +239,8 @@ func (s *Spool) upload(ctx context.Context, run []part) error {
 	for i, p := range run {
 		sections[i] = p.section
 	}
-	closeLast := func() error { return nil }
-	defer func() { closeLast() }()
-	_, err := s.archive.putLog(ctx, sections, func(i int) (io.Reader, error) {
-		f, err := s.open(run[i].pack, disk.Existing, run[i].until)
-		if err != nil {
-			return nil, err
-		}
-		closeLast()
-		closeLast = f.Close
-		return f.reader(run[i].Offset, run[i].Size), nil
-	})
+	sealed, done := s.readParts(ctx, run)
+	defer done()
+	_, err := s.archive.putLog(ctx, sections, sealed)
 	return err
 }

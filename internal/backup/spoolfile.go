@@ -3,8 +3,11 @@ package backup
 import (
 	"bufio"
 	"cmp"
+	"errors"
+	"fmt"
 	"io"
 	"path"
+	"syscall"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -92,6 +95,14 @@ func (f pacedFile) reader(offset, size int64) io.Reader {
 		at := int64(number) * slice
 		piece := sized(&room.sealed, int(min(slice, size-at)))
 		n, err := f.ReadAt(piece, offset+at)
-		return piece[:n], at+slice >= size, err
+		return piece[:n], at+slice >= size, asRot(err)
 	}}
+}
+
+// asRot makes [ErrDamaged] of a failure to read the spool, unless it is a shortage that will pass.
+func asRot(err error) error {
+	if errno, _ := errors.AsType[syscall.Errno](err); err == nil || errno.Temporary() || errno == syscall.ENFILE || errno == syscall.ENOMEM {
+		return err
+	}
+	return fmt.Errorf("%w: %v", ErrDamaged, err)
 }

@@ -26,8 +26,9 @@ const (
 // queued is a pack on its way, and the state to which it should bring each of its databases.
 type queued struct {
 	*backup.Pack
-	began time.Time
-	seen  map[*database]sighting
+	began  time.Time
+	seen   map[*database]sighting
+	synced bool // belongs to the caller of pack
 }
 
 // An amount is the size of some packs.
@@ -50,6 +51,7 @@ func (s *Saver) pack() {
 		seen[d] = d.now
 	}
 	s.mu.Unlock()
+	defer s.syncWaiting()
 	runs := s.buffer.Take()
 	err := s.attempt(spooling, func() (err error) {
 		if len(runs) > 0 {
@@ -78,11 +80,26 @@ func (s *Saver) pack() {
 	})
 }
 
+// syncWaiting makes the packs that the store has not taken in time outlast a power loss, since the log may
+// cease to keep their changes. One that cannot be synced is as good as it was.
+func (s *Saver) syncWaiting() {
+	s.mu.Lock()
+	waiting := slices.Clone(s.queue)
+	held := !s.mayWrite() || s.chores[uploading].err != nil || len(waiting) > 0 && time.Since(waiting[0].began) > 2*packEvery
+	s.mu.Unlock()
+	for _, q := range waiting {
+		if held && !q.synced {
+			q.synced = s.spool.Sync(q.Pack) == nil
+		}
+	}
+}
+
 func (s *Saver) spoolRuns(runs []*commit.Run) (*backup.Pack, error) {
 	spare := s.o.Spare()
 	s.mu.Lock()
-	s.spoolLimit = min(s.o.SpoolLimit, (spare+s.spooled.bytes)/2)
-	full, conflict := s.spooled.bytes >= s.spoolLimit || s.spooled.sections >= maxSections, s.conflict != nil
+	taken := s.spooled.bytes + s.leftover
+	s.spoolLimit = min(s.o.SpoolLimit, (spare+taken)/2)
+	full, conflict := taken >= s.spoolLimit || s.spooled.sections >= maxSections, s.conflict != nil
 	s.mu.Unlock()
 	switch {
 	case conflict:
@@ -94,9 +111,17 @@ func (s *Saver) spoolRuns(runs []*commit.Run) (*backup.Pack, error) {
 	return s.spool.Add(runs)
 }
 
+func (s *Saver) measureLeftovers() {
+	size := s.spool.LeftoverBytes()
+	s.update(func() { s.leftover = size })
+}
+
 // uploadPacks sends them in order, so that a missing one can be told from one that is late.
 func (s *Saver) uploadPacks(ctx context.Context) {
-	for s.await(ctx, s.mayWrite) && s.attempt(resending, func() error { return s.spool.SendLeftovers(ctx) }) != nil {
+	for s.await(ctx, s.mayWrite) && s.attempt(resending, func() error {
+		defer s.measureLeftovers()
+		return s.spool.SendLeftovers(ctx)
+	}) != nil {
 		s.checkKeyNow.ring()
 		sleep(ctx, retryAfter)
 	}
@@ -107,14 +132,23 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 		}
 		return len(s.queue) > 0 && s.mayWrite()
 	}) {
-		if s.attempt(uploading, func() error { return s.spool.Upload(ctx, q.Pack) }) != nil {
+		var sent *backup.Pack
+		if s.attempt(uploading, func() (err error) {
+			sent, err = s.spool.Upload(ctx, q.Pack)
+			return err
+		}) != nil {
 			s.checkKeyNow.ring()
 			sleep(ctx, retryAfter)
 			continue
 		}
+		if sent.Sections() < q.Sections() {
+			s.o.Log.Warn("a file in the backup's spool is lost or damaged, so its changes are saved from the log", "pack", q.Key())
+		}
 		s.update(func() {
-			s.queue, s.uploaded = slices.Delete(s.queue, 0, 1), append(s.uploaded, q.Pack)
-			q.Logs(func(group uint64, o backup.Object) {
+			s.queue, s.uploaded = slices.Delete(s.queue, 0, 1), append(s.uploaded, sent)
+			s.spooled.add(-1, q.Pack)
+			s.spooled.add(1, sent)
+			sent.Logs(func(group uint64, o backup.Object) {
 				if d := s.databases[group]; d != nil {
 					d.extend(o)
 				}

@@ -144,6 +144,7 @@ type Saver struct {
 	queue       []*queued      // in the spool, and not yet in the archive
 	uploaded    []*backup.Pack // in both
 	spooled     amount
+	leftover    int64 // the bytes that earlier processes have left in the spool
 	spoolLimit  int64 // as of the last pack
 	chores      [numChores]attempt
 	// verifyFrom is when an operator last asked for everything to be read back, and drillFrom restored too.
@@ -183,10 +184,16 @@ func (s *Saver) Run(ctx context.Context) {
 	var retaining sync.WaitGroup
 	defer retaining.Wait() // or it could undo what the caller sets next
 	retaining.Go(func() { s.retain(ctx) })
-	select {
-	case <-s.opened:
-	case <-ctx.Done():
-		return
+	for s.Archive() == nil {
+		select {
+		case <-s.opened:
+		case <-s.packNow:
+			if s.buffer.HalfFull() { // large writes wait for that to end, and there is no key to seal a pack with
+				s.buffer.Take()
+			}
+		case <-ctx.Done():
+			return
+		}
 	}
 	go s.uploadPacks(lasting)
 	go s.tidy(ctx)
@@ -254,6 +261,7 @@ func (s *Saver) open(a *backup.Archive) {
 	if err := s.spool.KeepKey(s.o.Secret); err != nil {
 		s.o.Log.Warn("cannot keep the backup's key, so a restart while its store is away would leave a gap", "error", err)
 	}
+	s.measureLeftovers()
 	s.packs = s.archive.Packs(s.o.Source.Near)
 	s.farPacks = s.archive.PacksFor(func(group uint64) bool {
 		s.mu.Lock()

@@ -246,7 +246,9 @@ func TestADeadNodesDamagedPackIsNoticed(t *testing.T) {
 				w.crash(0)
 				time.Sleep(time.Minute)
 				w.want(OK)
-				damage(t, w.objects("/packs/")[1])
+				if damage(t, w.objects("/packs/")[1]); name == "truncated" { // or the marker would stand in for the footer
+					damage(t, w.objects("/footers/")[1])
+				}
 				if w.restorable(w.archive.Packs(nil), g, backup.At{}, g.at.File) {
 					t.Error("a restore went past the damage")
 				}

@@ -104,8 +104,10 @@ func newWorld(t *testing.T, seed uint64, nodes, groups int) *world {
 	return w
 }
 
-func (w *world) start(number int) *node {
-	n := &node{world: w, number: number, spool: w.t.TempDir()}
+func (w *world) start(number int) *node { return w.startWith(number, w.t.TempDir()) }
+
+func (w *world) startWith(number int, spoolDir string) *node {
+	n := &node{world: w, number: number, spool: spoolDir}
 	spool, err := disk.NewOS(n.spool)
 	must(w.t, err)
 	n.Saver = New(Options{

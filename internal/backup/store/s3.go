@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -78,7 +79,7 @@ func openS3(u *url.URL) (Store, error) {
 	}
 	transport.DialContext = dialer(stall)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: newCredentials(), Secure: secure, Transport: transport,
+		Creds: newCredentials(), Secure: secure, Transport: onlyS3Denies{transport},
 		Region:     cmp.Or(params.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		MaxRetries: 3, // callers try again later, and report the failure meanwhile
 	})
@@ -176,7 +177,30 @@ func (s *s3) List(ctx context.Context, prefix string) (items []Item, _ error) {
 }
 
 func (s *s3) Delete(ctx context.Context, key string) error {
-	return explainS3(s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{}))
+	err := explainS3(s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{}))
+	if errors.Is(err, ErrNotFound) { // as Google's store answers, where Amazon's gives 204
+		return nil
+	}
+	return err
+}
+
+// onlyS3Denies fails a 404 that has no S3 error in it, as from a gateway that has no route for a moment.
+// minio-go would report that the object does not exist.
+type onlyS3Denies struct{ http.RoundTripper }
+
+func (t onlyS3Denies) RoundTrip(q *http.Request) (*http.Response, error) {
+	answer, err := t.RoundTripper.RoundTrip(q)
+	if err != nil || answer.StatusCode != http.StatusNotFound {
+		return answer, err
+	}
+	defer answer.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(answer.Body, 1<<20))
+	var denial minio.ErrorResponse
+	if err != nil || xml.Unmarshal(body, &denial) != nil || denial.Code == "" {
+		return nil, errors.New("the endpoint has answered 404, but not as an S3 service does")
+	}
+	answer.Body = io.NopCloser(bytes.NewReader(body))
+	return answer, nil
 }
 
 func explainS3(err error) error {

@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
@@ -175,5 +176,25 @@ func TestTLS(t *testing.T) {
 	t.Setenv("SSL_CERT_FILE", authority)
 	if err := put(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOnlyTheStoresOwn404SaysThatAnObjectIsMissing(t *testing.T) {
+	storetest.Start(t) // for its credentials
+	for body, missing := range map[string]bool{
+		"<Error><Code>NoSuchKey</Code></Error>": true, "404 page not found\n": false, "<html>Not Found</html>": false, "": false,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusNotFound)
+			io.WriteString(w, body)
+		}))
+		defer server.Close()
+		s := open(t, "s3://books?region=us-east-1&endpoint="+server.URL)
+		if _, err := get(t, s, "a", 0, Rest); err == nil || errors.Is(err, ErrNotFound) != missing {
+			t.Errorf("a read that is answered %q: %v", body, err)
+		}
+		if err := s.Delete(t.Context(), "a"); (err == nil) != missing {
+			t.Errorf("a deletion that is answered %q: %v", body, err)
+		}
 	}
 }
