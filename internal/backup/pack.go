@@ -41,7 +41,7 @@ func (s *section) label() string {
 
 // object returns it as a part of a database's history.
 func (s *section) object(p *Pack) Object {
-	return Object{Kind: Log, From: s.From, To: s.To, Key: p.Key(), Size: s.Size, random: p.Run, section: s}
+	return Object{Kind: Log, From: s.From, To: s.To, Key: p.Key(), Size: s.Size, random: p.Run, stored: p.stored, section: s}
 }
 
 func (a *Archive) sectionOf(r *commit.Run) section {

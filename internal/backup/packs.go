@@ -36,6 +36,7 @@ type Pack struct {
 	// sections are nil if neither its footer nor its marker tells of them.
 	sections   []section
 	markerSize int64
+	stored     time.Time
 }
 
 // Key returns where it lies in the archive.
@@ -54,6 +55,17 @@ func (p *Pack) Logs(visit func(group uint64, o Object)) {
 // WrotePack reports whether a pack was written through this handle.
 func (a *Archive) WrotePack(p *Pack) bool { return p.Run == a.run }
 
+// LastStored returns when the store took the newest of a history's objects, by its own clock. It leaves out the
+// packs of this handle, whose writer knows them.
+func (a *Archive) LastStored(h *History) (last time.Time) {
+	for _, o := range h.All() {
+		if o.stored.After(last) && !(o.Packed() && a.Wrote(o)) {
+			last = o.stored
+		}
+	}
+	return last
+}
+
 // parsePack returns nil for a name that is no pack's.
 func parsePack(node, name string) *Pack {
 	p := &Pack{Node: node}
@@ -69,7 +81,7 @@ func (a *Archive) ListPacks(ctx context.Context, node string) (packs []*Pack, _ 
 	items, err := a.store.List(ctx, "packs/"+node+"/")
 	for _, item := range items {
 		if p := parsePack(node, item.Name); p != nil {
-			p.Size = item.Size
+			p.Size, p.stored = item.Size, item.Stored
 			packs = append(packs, p)
 		}
 	}

@@ -54,7 +54,7 @@ func (h *History) chainTo(at At) (Chain, *Gap) {
 
 // Lacks returns the gap that a restore would meet, as far as the listing shows, or nil.
 func (h *History) Lacks(at At) *Gap {
-	_, gap := h.chainTo(at)
+	_, gap := h.Hopeful().chainTo(at)
 	return gap
 }
 
@@ -91,6 +91,7 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 	damaged := map[string]bool{}
 	var cause error
 	for {
+		h = h.Hopeful()
 		for _, objects := range [][]Object{h.Bases, h.Logs} {
 			for i, o := range objects {
 				if damaged[o.id()] {
@@ -105,9 +106,14 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 		}
 		r := replay{archive: ps.archive.metered(f, chain), file: f, target: at}
 		err := r.run(ctx, chain)
+		if errors.Is(err, errNoSum) {
+			if o, why := ps.archive.falseJoint(ctx, chain); why != nil {
+				r.reading, err = o, why
+			}
+		}
 		if err == nil {
 			return r.reached, trailer.Cut(f) // a large write may have been under way
-		} else if !errors.Is(err, ErrDamaged) {
+		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrOtherHistory) {
 			return r.reached, err
 		}
 		damaged[r.reading.id()], cause = true, err
@@ -176,12 +182,13 @@ func (r *replay) run(ctx context.Context, chain Chain) error {
 	return err
 }
 
+var errNoSum = errors.New("do not add up to the file that they name; two clusters may have written to this archive")
+
 func (r *replay) verify() (pages.Version, error) {
 	version, err := pages.Measure(r.file)
 	if err == nil && r.archive.Point(commit.Position{File: version}).Content != r.reached.Content {
 		// Each object was authentic, so no other chain is more to be trusted.
-		err = fmt.Errorf("%w: the objects up to %s do not add up to the file that they name; two clusters "+
-			"may have written to this archive", ErrNotRestorable, r.reading.Key)
+		err = fmt.Errorf("%w: the objects up to %s %w", ErrNotRestorable, r.reading.Key, errNoSum)
 	}
 	return version, err
 }

@@ -105,7 +105,7 @@ func (e *Engine) PinCommitted(id uint64) (Pinned, error) {
 // ReadChanges reads from any replica's log the applied changes that follow an entry, as far as most bytes of
 // entries complete them. If those entries are gone, it starts at the first checkpoint since that still has
 // its own. The run may be empty. Its From has the file's version at a checkpoint or after a change of one piece,
-// and otherwise none.
+// and otherwise none. It has a Term if the log still has that entry.
 func (e *Engine) ReadChanges(id, after uint64, most int, done func(*commit.Run, error)) {
 	g, err := e.find(id)
 	if err == nil && (g.state != running || !e.serving() || g.file.Unusable()) {

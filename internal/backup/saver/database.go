@@ -29,6 +29,12 @@ type database struct {
 	// head is where the archive's chain ends, and ahead are the runs that were saved beyond a hole in it.
 	head  backup.Point
 	ahead []backup.Object
+	// joined is an index up to which the chain is known to be of one history.
+	joined uint64
+	// stored is [backup.Archive.LastStored] as of the last plan. unlisted says that the node has uploaded
+	// something for it that the next look for a rollback must cover.
+	stored   time.Time
+	unlisted bool
 	// owed is a state that no pack is going to bring the chain to, unless one has.
 	owed backup.Point
 	// released is what the node has been told that it need not keep.
@@ -134,6 +140,10 @@ func (d *database) extend(logs ...backup.Object) {
 		i := slices.IndexFunc(d.ahead, func(o backup.Object) bool { return o.Continues(d.head) })
 		if i < 0 {
 			break
+		}
+		if o := d.ahead[i]; o.From.Index < d.head.Index && o.To.Term != d.head.Term {
+			d.wantPlan()      // which checks that joint
+			d.unlisted = true // in case one is under way
 		}
 		d.head = d.ahead[i].To
 		d.savedUpTo(time.UnixMicro(d.head.Time))

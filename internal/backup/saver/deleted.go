@@ -65,9 +65,17 @@ func (s *Saver) verifyEnded(ctx context.Context, e backup.End, since time.Time) 
 	if err != nil {
 		return 0, err
 	}
-	objects := h.Latest()
+	size, acquitted, err := s.archive.Acquit(ctx, h)
+	if err == nil && acquitted {
+		h, err = s.archive.HistoryOf(ctx, e, view)
+	}
+	if err != nil {
+		return size, err
+	}
+	chain, objects := h.LastChain(), h.Latest()
+	short := chain == nil || !chain.End().Reaches(h.Newest())
 	for _, o := range h.All() {
-		if o.LostAt != 0 && o.Kind != backup.Document && h.Lacks(backup.At{}) != nil {
+		if o.LostAt != 0 && o.Kind != backup.Document && short {
 			objects = append(objects, o)
 		}
 	}

@@ -95,6 +95,10 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 	if err := s.checkOwnership(ctx, h, was); err != nil {
 		return err
 	}
+	joined, err := s.checkJoints(ctx, h.LastChain(), was.joined)
+	if err != nil {
+		return err
+	}
 	keep := s.o.Source.Keep()
 	expired, kept := h.Expired(backup.LikelyHorizon(keep))
 	if kept.Key != "" && kept.To.Index >= was.first.To.Index {
@@ -113,6 +117,8 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 			d.head, d.fileSavedAt = backup.Point{}, time.Time{}
 		}
 		d.adopt(h)
+		d.joined = joined
+		s.noteStored(d, s.archive.LastStored(h))
 		d.expired = len(expired) > 0 && time.Since(d.sweptAt) > min(day, keep)
 	})
 	return nil
@@ -147,10 +153,8 @@ func (s *Saver) noteLoss(ctx context.Context, d *database, o backup.Object, caus
 	}
 	s.o.Log.Error("the backup has lost an object", "group", d.Group, "error", cause)
 	s.update(func() {
-		if d.lost = (loss{time.Now(), cause.Error()}); time.Since(s.alarmedAt) > watchEvery {
-			s.alarmedAt = time.Now()
-			s.planOldest(len(s.databases)) // what has lost one object may have lost more
-		}
+		d.lost = loss{time.Now(), cause.Error()}
+		s.alarm()
 	})
 	return s.archive.NoteLoss(ctx, d.Database, o, cause)
 }
@@ -232,6 +236,25 @@ func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was datab
 	return nil
 }
 
+// checkJoints finds another history that the group's own changes have overtaken, wherever one leader's overlap
+// another's after an index. It returns how far it has looked.
+func (s *Saver) checkJoints(ctx context.Context, chain backup.Chain, after uint64) (uint64, error) {
+	for i := 1; i < len(chain); i++ {
+		if head := chain[:i].End(); head.Index > after && head.Term != chain[i].To.Term && chain[i].From.Index < head.Index {
+			switch err := s.archive.CheckJoint(ctx, chain, i); {
+			case errors.Is(err, backup.ErrOtherHistory):
+				return after, s.declareConflict(err)
+			case errors.Is(err, backup.ErrDamaged): // it has been regrouped, or verification will tell
+				return after, nil
+			case err != nil:
+				return after, err
+			}
+			after = head.Index
+		}
+	}
+	return after, nil
+}
+
 func (s *Saver) declareConflict(why error) error {
 	s.o.Log.Error("another cluster has written to the backup's archive; nothing more is saved", "error", why)
 	s.Halt(why)
@@ -265,7 +288,7 @@ func (s *Saver) saveDocument(ctx context.Context, d *database, was database) err
 	}
 	s.update(func() {
 		if o.Key != was.document.Key {
-			d.bytes += o.Size
+			d.bytes, d.unlisted = d.bytes+o.Size, true
 		}
 		d.document, d.documented, d.documentSavedAt = o, &was.Revision, was.now.at
 		d.credit(d.now)
@@ -309,7 +332,7 @@ func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 	}
 	s.update(func() {
 		d.base, d.baseAt, d.logged, d.bytes = soundBase, pinnedAt, 0, d.bytes+o.Size
-		if d.first.Key == "" {
+		if d.unlisted = true; d.first.Key == "" {
 			d.first = o
 		}
 		if to.Index > d.head.Index {

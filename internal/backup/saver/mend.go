@@ -51,7 +51,7 @@ func (s *Saver) mendFromAny(ctx context.Context, group uint64, head backup.Point
 }
 
 func (d *database) mended(o backup.Object) {
-	d.ahead = slices.Insert(d.ahead, 0, o)
+	d.ahead, d.unlisted = slices.Insert(d.ahead, 0, o), true
 	d.bytes, d.logged = d.bytes+o.Size, d.logged+o.Size
 	d.extend()
 }
@@ -106,8 +106,7 @@ func (s *Saver) MendFrom(ctx context.Context, group uint64, head backup.Point) (
 		defer func() { <-s.largeMend }()
 		run, err = s.o.Source.ReadChanges(ctx, group, head.Index, largeMendBytes)
 	}
-	if err == nil && run.From.Index == head.Index && run.From.File != (pages.Version{}) &&
-		s.archive.Point(run.From).Content != head.Content {
+	if err == nil && s.contradicts(run.From, head) {
 		return nil, s.declareConflict(fmt.Errorf("it has another state of group %016x at index %d than this cluster "+
 			"has committed", group, head.Index))
 	}
@@ -116,4 +115,11 @@ func (s *Saver) MendFrom(ctx context.Context, group uint64, head backup.Point) (
 	}
 	o, err := s.archive.PutLog(ctx, head, run)
 	return &o, err
+}
+
+// contradicts reports whether what a log knows of one of its entries shows that a chain ends in another history.
+func (s *Saver) contradicts(logged commit.Position, head backup.Point) bool {
+	otherFile := logged.File != (pages.Version{}) && s.archive.Point(logged).Content != head.Content
+	otherTerm := logged.Term != 0 && head.Changed == head.Index && logged.Term != head.Term
+	return logged.Index == head.Index && (otherFile || otherTerm)
 }

@@ -217,12 +217,17 @@ func (s *Saver) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 		for _, p := range uploaded {
 			if sound[p.Key()] != p.Size && s.chores[regrouping].err == nil { // or it may have deleted it
 				s.lostPack = loss{time.Now(), p.Key() + " is lost or damaged"}
+				s.alarmDue = true
 			}
 		}
 		if view.Doubt > s.doubt || len(view.Missing) > s.missing {
 			s.planOldest(len(s.databases))
 		}
+		if s.alarmDue {
+			s.alarm()
+		}
 		s.planInTurn()
+		s.lookForRollback()
 		s.doubt, s.missing = view.Doubt, len(view.Missing)
 	})
 	return view, s.tendMarkers(ctx, view)
@@ -275,6 +280,14 @@ func (s *Saver) regroup(ctx context.Context, view *backup.PackView) error {
 	s.update(func() {
 		s.uploaded = slices.Clone(s.uploaded[len(own):])
 		s.spooled.add(-1, own...)
+		witnesses := 0
+		for _, p := range slices.Backward(own) {
+			p.Logs(func(group uint64, _ backup.Object) {
+				if d := s.databases[group]; d != nil && !d.unlisted && witnesses < reportSample {
+					d.unlisted, witnesses = true, witnesses+1
+				}
+			})
+		}
 	})
 	s.tidyNow.ring() // to see what is left
 	return nil

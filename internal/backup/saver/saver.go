@@ -137,6 +137,8 @@ type Saver struct {
 	awayAt      time.Time // when the key last could not be read
 	plannedUpTo time.Time // see planInTurn
 	alarmedAt   time.Time // when a loss last had every chain looked for
+	alarmDue    bool      // another has been found since
+	lookedUpTo  time.Time // by the store's clock; see lookForRollback
 	sampledAt   time.Time // when a report last had some looked for
 	scannedAt   time.Time
 	packedAt    time.Time

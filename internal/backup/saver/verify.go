@@ -107,6 +107,13 @@ func (s *Saver) verify(ctx context.Context, d *database, since time.Time, drill 
 	if err != nil {
 		return 0, err
 	}
+	size, acquitted, err := s.archive.Acquit(ctx, h)
+	if acquitted {
+		s.update(d.wantPlan)
+	}
+	if err != nil {
+		return size, err
+	}
 	for _, o := range h.Latest() {
 		if o.LostAt != 0 {
 			continue

@@ -51,6 +51,8 @@ type group struct {
 	// changes are all that there have been. The log has those after checkpoint.
 	changes    []commit.Change
 	checkpoint commit.Position
+	elections  map[uint64]uint64 // the term that began at each index
+	forgotten  uint64            // the entries that a rollback has taken, which the store still counts
 	// moved says that only its leader's log is so short.
 	moved bool
 }
@@ -92,7 +94,7 @@ func newWorld(t *testing.T, seed uint64, nodes, groups int) *world {
 		must(t, err)
 		must(t, pool.Install(name, name, version))
 		g := &group{Database: backup.Database{Name: name, Group: uint64(i + 1)}, store: pool.Store(name, name, pages.Position{})}
-		g.head = g.store.Head()
+		g.head, g.elections = g.store.Head(), map[uint64]uint64{}
 		w.groups = append(w.groups, g)
 		w.elect(g, i%nodes)
 	}
@@ -146,6 +148,7 @@ func (w *world) elect(g *group, leader int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	g.leader, g.at.Term, g.at.Index = leader, g.at.Term+1, g.at.Index+1
+	g.elections[g.at.Index] = g.at.Term
 }
 
 // write changes some bytes, and lets a moment pass on either side.
@@ -165,7 +168,7 @@ func (w *world) writeAt(g *group, data []byte, offset int64) {
 	_, err := g.head.WriteAt(data, offset)
 	must(w.t, err)
 	from, c := g.at, commit.Change{Delta: bytes.Clone(g.head.Seal())}
-	g.store.Commit(g.at.Index+1, c.Delta)
+	g.store.Commit(g.forgotten+g.at.Index+1, c.Delta)
 	g.at.Index, g.at.Time, g.at.File = g.at.Index+1, time.Now().UnixMicro(), g.store.Version()
 	g.at.Changed = g.at.Index
 	c.Position = g.at
@@ -306,7 +309,7 @@ func (n *nodeSource) ReadChanges(_ context.Context, id, after uint64, _ int) (*c
 	if n.dead || n.stuck {
 		return nil, errNotLeader
 	}
-	run := commit.NewRun(id, g.Name, commit.Position{Index: after})
+	run := commit.NewRun(id, g.Name, commit.Position{Index: after, Term: g.elections[after]})
 	if i := slices.IndexFunc(g.changes, func(c commit.Change) bool { return c.Index == after }); i >= 0 {
 		run = commit.NewRun(id, g.Name, g.changes[i].Position)
 	}

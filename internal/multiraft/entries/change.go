@@ -31,7 +31,7 @@ func AddTo(run *commit.Run, log []*pb.Entry) error {
 		}
 		switch {
 		case entry.GetIndex() == run.From.Index: // which may end a unit that began before
-			run.From.File, run.To.File, assembler = c.File, c.File, Assembler{}
+			run.From.Term, run.From.File, run.To.File, assembler = entry.GetTerm(), c.File, c.File, Assembler{}
 		case err != nil:
 			return err
 		case len(unit.First) > 0:
