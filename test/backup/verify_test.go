@@ -47,3 +47,19 @@ func drillWhileANodeDies(t *testing.T, victim int) {
 		t.Errorf("it has ended well after %d of %d databases", len(drilled), len(names))
 	}
 }
+
+func TestADrillDoesNotBlameTheBackupForATenantsOwnSQL(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	const table, row = "CREATE TABLE memos (v CHECK (v <> 'bad'))", "INSERT INTO memos VALUES ('good')"
+	for name, sql := range map[string][]string{
+		"unchecked": {table, "PRAGMA ignore_check_constraints = ON", "INSERT INTO memos VALUES ('bad')"},
+		"unindexed": {table, row, "CREATE VIRTUAL TABLE search USING fts4(v, content=memos)"},
+		"orphaned":  {table, row, "CREATE VIRTUAL TABLE search USING fts4(content=memos)", "DROP TABLE memos"},
+	} {
+		s.create(name)
+		s.exec(name, sql...)
+	}
+	s.start()
+	s.want(0, "", "backup drill")
+}
