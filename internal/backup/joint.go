@@ -18,7 +18,7 @@ var ErrOtherHistory = errors.New("continues another history than the objects bef
 
 // CheckJoint fails with [ErrOtherHistory] if a chain's i-th object overlaps those before it, and had another state
 // where they end.
-func (a *Archive) CheckJoint(ctx context.Context, c Chain, i int) error {
+func (c Chain) CheckJoint(ctx context.Context, a *Archive, i int) error {
 	o, head := c[i], c[:i].End()
 	if o.From.Index >= head.Index {
 		return nil
@@ -48,9 +48,9 @@ func (a *Archive) CheckJoint(ctx context.Context, c Chain, i int) error {
 }
 
 // falseJoint returns the first object of a chain whose joint is not known to be sound, and why, or a nil error.
-func (a *Archive) falseJoint(ctx context.Context, c Chain) (Object, error) {
+func falseJoint(ctx context.Context, a *Archive, c Chain) (Object, error) {
 	for i := 1; i < len(c); i++ {
-		if err := a.CheckJoint(ctx, c, i); err != nil {
+		if err := c.CheckJoint(ctx, a, i); err != nil {
 			return c[i], err
 		}
 	}

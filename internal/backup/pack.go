@@ -79,14 +79,14 @@ func (a *Archive) putLog(ctx context.Context, sections []section, sealed func(i 
 	first, last := sections[0], sections[len(sections)-1]
 	o := a.newObject(tenantPrefix(first.Name, first.Group), Log, first.From, last.To)
 	var err error
-	if o.Size, err = a.putPack(ctx, o.Key, sections, sealed); err == nil {
+	if o.Size, err = putPack(ctx, a, o.Key, sections, sealed); err == nil {
 		err = a.putMarker(ctx, o, nil)
 	}
 	return o, err
 }
 
 // putPack uploads what writePack writes, and returns its size.
-func (a *Archive) putPack(ctx context.Context, key string, sections []section, sealed func(i int) (io.Reader, error)) (
+func putPack(ctx context.Context, a *Archive, key string, sections []section, sealed func(i int) (io.Reader, error)) (
 	int64, error) {
 	r, w := io.Pipe()
 	var size counter

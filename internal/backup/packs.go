@@ -56,8 +56,8 @@ func (p *Pack) Logs(visit func(group uint64, o Object)) {
 func (a *Archive) WrotePack(p *Pack) bool { return p.Run == a.run }
 
 // LastStored returns when the store took the newest of a history's objects, by its own clock. It leaves out the
-// packs of this handle, whose writer knows them.
-func (a *Archive) LastStored(h *History) (last time.Time) {
+// packs of one handle, whose writer knows them.
+func (h *History) LastStored(a *Archive) (last time.Time) {
 	for _, o := range h.All() {
 		if o.stored.After(last) && !(o.Packed() && a.Wrote(o)) {
 			last = o.stored
@@ -207,7 +207,7 @@ func (ps *Packs) readFooters(ctx context.Context, packs []*Pack) error {
 			continue
 		}
 		g.Go(func() error {
-			err := ps.archive.readSections(ctx, p)
+			err := readSections(ctx, ps.archive, p)
 			if p.sections != nil && ps.groups != nil {
 				others := func(s section) bool { return !ps.groups(s.Group) }
 				p.sections = append([]section{}, slices.DeleteFunc(p.sections, others)...)
@@ -220,7 +220,7 @@ func (ps *Packs) readFooters(ctx context.Context, packs []*Pack) error {
 
 // readSections gives a listed pack those of its footer, or else of its marker. It is left with neither sections nor
 // Damage only if a new listing shows that it has been regrouped.
-func (a *Archive) readSections(ctx context.Context, p *Pack) (err error) {
+func readSections(ctx context.Context, a *Archive, p *Pack) (err error) {
 	var damage error
 	if p.sections, damage = a.readFooter(ctx, p.Key(), p.Size); !errors.Is(damage, ErrDamaged) {
 		return damage

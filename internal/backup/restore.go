@@ -107,7 +107,7 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 		r := replay{archive: ps.archive.metered(f, chain), file: f, target: at}
 		err := r.run(ctx, chain)
 		if errors.Is(err, errNoSum) {
-			if o, why := ps.archive.falseJoint(ctx, chain); why != nil {
+			if o, why := falseJoint(ctx, ps.archive, chain); why != nil {
 				r.reading, err = o, why
 			}
 		}
@@ -124,6 +124,21 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 			}
 			h.Logs = append(h.Logs, lost) // or the history might seem to end before it
 		}
+	}
+}
+
+// RestoreNearest is Restore, but steps back from a gap to the last state that can be restored. It then also returns
+// the last gap that it met.
+func (ps *Packs) RestoreNearest(ctx context.Context, db Database, at At, since time.Time, f disk.File) (
+	reached Point, short *Gap, err error) {
+	for {
+		reached, err = ps.Restore(ctx, db, at, since, f)
+		gap, ok := errors.AsType[*Gap](err)
+		if !ok || gap.Before == nil {
+			return reached, short, err
+		}
+		at, _ = ParseAt(gap.Before.Bookmark)
+		short = gap
 	}
 }
 

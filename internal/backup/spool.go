@@ -81,7 +81,7 @@ func (s *Spool) uploadWhole(ctx context.Context, p *Pack) error {
 	defer f.Close()
 	defer f.Evict(p.Size) // it is not read again for minutes, and the tenants have a use for the memory
 	all := f.reader(0, p.Size)
-	_, err = s.archive.putPack(ctx, p.Key(), slices.Clone(p.sections), func(i int) (io.Reader, error) {
+	_, err = putPack(ctx, s.archive, p.Key(), slices.Clone(p.sections), func(i int) (io.Reader, error) {
 		return s.archive.key.checked(p.sections[i].label(), io.LimitReader(all, p.sections[i].Size)), nil
 	})
 	return err
@@ -102,7 +102,7 @@ func (s *Spool) uploadSound(ctx context.Context, p *Pack) (_ *Pack, err error) {
 	}
 	sealed, done := s.readParts(ctx, sound)
 	defer done()
-	sent.Size, err = s.archive.putPack(ctx, p.Key(), sent.sections, sealed)
+	sent.Size, err = putPack(ctx, s.archive, p.Key(), sent.sections, sealed)
 	return sent, err
 }
 

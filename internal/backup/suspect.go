@@ -30,7 +30,7 @@ func (h *History) Hopeful() *History {
 
 // Acquit reads each object that is listed although it has a note of loss, and deletes the notes of those that are
 // sound. It returns how many bytes it has read, and whether the history is out of date now.
-func (a *Archive) Acquit(ctx context.Context, h *History) (size int64, acquitted bool, _ error) {
+func (h *History) Acquit(ctx context.Context, a *Archive) (size int64, acquitted bool, _ error) {
 	for _, o := range h.All() {
 		if !o.suspect() {
 			continue
@@ -38,7 +38,7 @@ func (a *Archive) Acquit(ctx context.Context, h *History) (size int64, acquitted
 		size += o.Size
 		err := a.Check(ctx, o)
 		if err == nil {
-			acquitted, err = true, a.deleteNotes(ctx, o)
+			acquitted, err = true, deleteNotes(ctx, a, o)
 		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return size, acquitted, err
@@ -47,7 +47,7 @@ func (a *Archive) Acquit(ctx context.Context, h *History) (size int64, acquitted
 	return size, acquitted, nil
 }
 
-func (a *Archive) deleteNotes(ctx context.Context, of Object) error {
+func deleteNotes(ctx context.Context, a *Archive, of Object) error {
 	prefix, _ := path.Split(of.Key)
 	items, err := a.store.List(ctx, prefix)
 	for _, item := range items {

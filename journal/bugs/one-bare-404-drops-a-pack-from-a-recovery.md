@@ -13,7 +13,7 @@ to deleting a missing object, a second drill was repeated for ever.
 from its marker; failing that it counts as damaged, unless a new listing lacks it. So a steward also no longer deletes a dead node's pack for a bad footer.
 
 **Test.** `store.TestOnlyTheStoresOwn404SaysThatAnObjectIsMissing`, `saver.TestAListedPackThatIsNotFoundIsNotPassedOver`, `saver.TestAPacksMarkerStandsInForItsFooter`.
-`saver.TestADeadNodesDamagedPackIsNoticed` expected a cut footer to lose the pack, and now cuts the marker too.
+`saver.TestADeadNodesDamagedPackIsNoticed` and `backup.TestDamageIsNoticedAndMended` expected a cut footer to lose the pack, and now cut the marker too.
 
 **Cost.** Up to two more requests for a pack that is not found.
 

@@ -76,7 +76,10 @@ func TestDamageIsNoticedAndMended(t *testing.T) {
 					s.bookmark("acme")
 				}
 				files := storetest.Files(t, s.bucket.Dir, kind)
-				damage(t, files[len(files)/2])
+				file := files[len(files)/2]
+				if damage(t, file); name == "truncated" && kind == "/packs/" { // or the marker would stand in for the footer
+					damage(t, strings.Replace(file, kind, "/footers/", 1))
+				}
 				if rows, refusal := s.export("acme"); !strings.Contains(refusal, "the backup lacks that state") {
 					t.Errorf("the export has %d rows of 3: %s", rows, refusal)
 				}

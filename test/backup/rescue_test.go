@@ -3,6 +3,8 @@ package backup
 import (
 	"errors"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -79,4 +81,25 @@ func TestARescueGoesOnWithoutASilentBackupOnlyIfTold(t *testing.T) {
 	s.awaitOutput("--without-backup", rescueAll)
 	s.awaitOutput("Rescued 1 of", rescueAll+" --without-backup")
 	s.wantRows("acme", 0)
+}
+
+func TestARescueTakesWhatIsSoundOfADamagedBackup(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	s.leaveBehind(func() {
+		for range 3 {
+			s.exec("acme", insert)
+			s.bookmark("acme")
+		}
+	})
+	made := func(pack string) string { return pack[strings.LastIndex(pack, "-"):] }
+	last := slices.MaxFunc(storetest.Files(t, s.bucket.Dir, "/packs/"), func(a, b string) int { return strings.Compare(made(a), made(b)) })
+	pack, err := os.ReadFile(last)
+	s.must(err)
+	pack[0] ^= 1
+	s.must(os.WriteFile(last, pack, 0o600))
+	s.awaitOutput("Rescued 1 of", rescueAll)
+	s.wantRows("acme", 2)
 }

@@ -31,7 +31,7 @@ type database struct {
 	ahead []backup.Object
 	// joined is an index up to which the chain is known to be of one history.
 	joined uint64
-	// stored is [backup.Archive.LastStored] as of the last plan. unlisted says that the node has uploaded
+	// stored is [backup.History.LastStored] as of the last plan. unlisted says that the node has uploaded
 	// something for it that the next look for a rollback must cover.
 	stored   time.Time
 	unlisted bool

@@ -65,7 +65,7 @@ func (s *Saver) verifyEnded(ctx context.Context, e backup.End, since time.Time) 
 	if err != nil {
 		return 0, err
 	}
-	size, acquitted, err := s.archive.Acquit(ctx, h)
+	size, acquitted, err := h.Acquit(ctx, s.archive)
 	if err == nil && acquitted {
 		h, err = s.archive.HistoryOf(ctx, e, view)
 	}

@@ -118,7 +118,7 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 		}
 		d.adopt(h)
 		d.joined = joined
-		s.noteStored(d, s.archive.LastStored(h))
+		s.noteStored(d, h.LastStored(s.archive))
 		d.expired = len(expired) > 0 && time.Since(d.sweptAt) > min(day, keep)
 	})
 	return nil
@@ -241,7 +241,7 @@ func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was datab
 func (s *Saver) checkJoints(ctx context.Context, chain backup.Chain, after uint64) (uint64, error) {
 	for i := 1; i < len(chain); i++ {
 		if head := chain[:i].End(); head.Index > after && head.Term != chain[i].To.Term && chain[i].From.Index < head.Index {
-			switch err := s.archive.CheckJoint(ctx, chain, i); {
+			switch err := chain.CheckJoint(ctx, s.archive, i); {
 			case errors.Is(err, backup.ErrOtherHistory):
 				return after, s.declareConflict(err)
 			case errors.Is(err, backup.ErrDamaged): // it has been regrouped, or verification will tell

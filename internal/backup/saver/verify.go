@@ -107,7 +107,7 @@ func (s *Saver) verify(ctx context.Context, d *database, since time.Time, drill 
 	if err != nil {
 		return 0, err
 	}
-	size, acquitted, err := s.archive.Acquit(ctx, h)
+	size, acquitted, err := h.Acquit(ctx, s.archive)
 	if acquitted {
 		s.update(d.wantPlan)
 	}

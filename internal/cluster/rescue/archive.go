@@ -38,8 +38,9 @@ const WithoutBackup Option = 1
 type Archive interface {
 	// Consult returns a function that says what had been saved of the root or a tenant by the call, or later.
 	Consult() func(ctx context.Context, name string, group uint64) (Saved, error)
-	// Fetch lends use a tenant's file at an entry. The error is multiraft.ErrDamaged if that is lost for good.
-	Fetch(ctx context.Context, name string, at membership.Origin, use func(*io.SectionReader) error) error
+	// Fetch lends use a tenant's file at an entry, or if that is lost at the last before it that is not, and says
+	// which. The error is multiraft.ErrDamaged if there is none.
+	Fetch(ctx context.Context, name string, at membership.Origin, use func(*io.SectionReader, membership.Origin) error) error
 }
 
 // Saved is what the backup knows of a group. It is zero while backup is off.
@@ -99,10 +100,15 @@ func (op *Operator) foundFromArchive(ctx context.Context, q founding, c multiraf
 	if !q.Saved.passes(c.Settings.Origin) {
 		return false, nil
 	}
-	if q.Saved.At.Group == c.Settings.Origin.Group {
-		c.Settings.Origin = q.Saved.At
-	}
-	err := op.archive.Fetch(ctx, c.Name, q.Saved.At, func(file *io.SectionReader) error {
+	err := op.archive.Fetch(ctx, c.Name, q.Saved.At, func(file *io.SectionReader, at membership.Origin) error {
+		if at.Index < q.Saved.At.Index {
+			op.Log.Warn("the backup has lost a database's last writes", "database", c.Name, "had", q.Saved.At.Index, "has", at.Index)
+		}
+		if sound := (Saved{At: at}); !sound.passes(c.Settings.Origin) {
+			return multiraft.ErrDamaged
+		} else if at.Group == c.Settings.Origin.Group {
+			c.Settings.Origin = at
+		}
 		return op.Host.Found(ctx, q.Group, c, file, true)
 	})
 	if errors.Is(err, multiraft.ErrDamaged) {

@@ -103,7 +103,8 @@ func (c *consultation) tenant(ctx context.Context, a *reader, name string, group
 }
 
 // Fetch implements [rescue.Archive].
-func (b *Backup) Fetch(ctx context.Context, name string, at membership.Origin, use func(*io.SectionReader) error) error {
+func (b *Backup) Fetch(ctx context.Context, name string, at membership.Origin,
+	use func(*io.SectionReader, membership.Origin) error) error {
 	a, err := b.open(ctx)
 	if err != nil {
 		return err
@@ -111,7 +112,7 @@ func (b *Backup) Fetch(ctx context.Context, name string, at membership.Origin, u
 	since := time.Now()
 	return b.withFile(ctx, func(f *scratch) error {
 		state := backup.At{Bookmark: backup.Bookmark{Group: at.Group, Index: at.Index}}
-		_, err := a.packs.Restore(ctx, backup.Database{Name: name, Group: at.Group}, state, since, f)
+		reached, _, err := a.packs.RestoreNearest(ctx, backup.Database{Name: name, Group: at.Group}, state, since, f)
 		if errors.Is(err, backup.ErrNotRestorable) {
 			return fmt.Errorf("%w: %v", multiraft.ErrDamaged, err)
 		} else if err != nil {
@@ -121,6 +122,6 @@ func (b *Backup) Fetch(ctx context.Context, name string, at membership.Origin, u
 		if err != nil {
 			return err
 		}
-		return use(io.NewSectionReader(f, 0, size))
+		return use(io.NewSectionReader(f, 0, size), membership.Origin{Group: at.Group, Term: reached.Term, Index: reached.Index})
 	})
 }
