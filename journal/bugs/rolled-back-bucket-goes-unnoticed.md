@@ -9,7 +9,8 @@ Status: fixed
 **Fix.** A rollback takes the newest objects. So each minute a node plans the chains that have got such an object since, and the one with the newest
 object before that, by the store's clock. If a database's newest object is gone, it plans them all.
 
-**Test.** `saver.TestARollbackOfTheStoreIsFoundWithinAMinute`.
+**Test.** `saver.TestARollbackOfTheStoreIsFoundWithinAMinute`. `saver.TestDamageIsFoundUnasked` wanted `failing` a day and a minute after the damage, which
+held only while that was found late. It now looks two minutes sooner.
 
 **Cost.** One more listing a minute for each node, and up to two for each base, document or mend. The status can be wrong for that minute.
 

@@ -214,7 +214,7 @@ func TestDamageIsFoundUnasked(t *testing.T) {
 					time.Sleep(2 * regroupAfter)
 					w.want(OK)
 					damage(t, w.objects(kind)[0])
-					time.Sleep(day)
+					time.Sleep(day - 2*time.Minute) // a loss that is found at once counts for a day from then
 					w.want(Failing)
 					w.crash(0)
 					time.Sleep(time.Minute)
