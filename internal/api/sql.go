@@ -62,6 +62,9 @@ func (s *Server) serveCall(
 		fail(w, r, p)
 		return
 	}
+	if r.URL.RawQuery == "unbilled" {
+		grant = grant.Unbilled()
+	}
 	if size := uint64(r.ContentLength); size > admission.Small { // or unknown
 		allowed := admission.TransferTime(int64(min(size, uint64(s.controller.MaxBody()))))
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(allowed))

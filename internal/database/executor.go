@@ -130,7 +130,7 @@ func (x *executor) load(j *job) error {
 	if err := decode(&x.pipeline, x.call); err != nil {
 		return err
 	}
-	j.bill.Due = !j.System && len(x.pipeline.Requests) > 0
+	j.bill.Due = j.billable() && len(x.pipeline.Requests) > 0
 	x.billed = x.billed || j.bill.Due
 	if j.Key != "" && (x.pipeline.Baton != nil || !x.pipeline.Closes()) {
 		return errKeyOnStream

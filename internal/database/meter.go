@@ -95,3 +95,7 @@ func (x *executor) measure(returned, scanned, written int64) hrana.Stats {
 	}
 	return hrana.Stats{RowsRead: max(returned, scanned), RowsWritten: written, Duration: took}
 }
+
+// billable is false for Flotilla's own calls, and for the console's look at a schema: no other call is read-only
+// without a database's token.
+func (c *Call) billable() bool { return !c.System && (c.Epoch != 0 || !c.ReadOnly) }

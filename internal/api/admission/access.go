@@ -21,6 +21,13 @@ type Grant struct {
 	admin    Holder // of an admin token
 }
 
+// Unbilled returns the grant for an operator's look at a database. It only reads, and is in nobody's usage
+// unless a tenant's token has made it.
+func (g Grant) Unbilled() Grant {
+	g.readOnly = true
+	return g
+}
+
 const tokenCommands = "`flotilla db token NAME`, or for administration `flotilla token --admin`"
 
 // Bearer returns the token in the value of an Authorization header, or "".

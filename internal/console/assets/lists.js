@@ -1,7 +1,7 @@
 // The lists behind the overview's counts. Each is read when it is opened, a page at a time.
 
 import {
-  $, USAGE_COLUMNS, bytes, call, count, databaseLink, listLink, onNavigation, page, plural, tableRows,
+  $, USAGE_COLUMNS, asOfNow, bytes, call, count, databaseLink, every, gapIn, listLink, onNavigation, page, plural, tableRows,
 } from "./shared.js";
 
 const PAGE_SIZE = 100;
@@ -14,6 +14,7 @@ const ORDERS = { name: "Name", size: "Size", calls: "Calls", cpu: "CPU" };
  * @property {(reply: any) => any[]} items
  * @property {import("./shared.js").Column[]} columns
  * @property {(reply: any) => string} [note]
+ * @property {boolean} [live] it has one page, which is read again and again
  * @property {number} [pageSize]
  * @property {string} [order] one of ORDERS, if it can be sorted
  */
@@ -53,7 +54,7 @@ const LISTS = {
     items: (reply) => reply.databases.filter((d) => d.moving),
   }),
   nodes: () => ({
-    title: "Nodes", path: "v1/status?", items: (reply) => reply.nodes,
+    title: "Nodes", live: true, path: "v1/status?", items: (reply) => reply.nodes,
     columns: [
       ["Node", (n) => n.name], ["State", (n) => n.state], ["Cell", (n) => String(n.cell)], ["Zone", (n) => n.zone],
       ["Address", (n) => n.http], ["Version", (n) => n.version ?? ""],
@@ -63,7 +64,7 @@ const LISTS = {
     ],
   }),
   migrations: () => ({
-    title: "Migrations", path: "v1/migrations?", items: (reply) => reply.migrations,
+    title: "Migrations", live: true, path: "v1/migrations?", items: (reply) => reply.migrations,
     columns: [
       ["Migration", (m) => m.name], ["State", (m) => m.state],
       ["Done", (m) => `${count(m.done)} of ${count(m.total)}`, "n"],
@@ -74,7 +75,7 @@ const LISTS = {
     const last = (await call("v1/migrations")).migrations.at(-1); // whose list has those of the earlier ones
     return {
       title: "Databases that refused a migration", items: (reply) => reply.failures,
-      path: `v1/migrations/${encodeURIComponent(last?.name)}/failures?`,
+      path: last ? `v1/migrations/${encodeURIComponent(last.name)}/failures?` : "v1/migrations?",
       columns: [
         ["Database", (f) => databaseLink(f.database)], ["Migration", (f) => f.migration],
         ["Error", (f) => f.message, "prose"],
@@ -97,29 +98,32 @@ const LISTS = {
 };
 
 let visit = 0; // tells the latest navigation from those whose answers are still coming
+/** @type {List | undefined} */
+let live;
 
 /** @type {(text: string, tone?: string) => void} */
 function note(text, tone = "quiet") {
   Object.assign($("#list-note"), { textContent: text, className: tone });
 }
 
-/** @type {(list: List, shown: any[], after: string, ours: number) => Promise<void>} */
-async function showPage(list, shown, after, ours) {
+/** @type {(list: List, shown: any[], after: string, ours: number, gap?: string) => Promise<void>} */
+async function showPage(list, shown, after, ours, gap = "") {
   $("#list-more").hidden = true;
   const path = `${list.path}&limit=${list.pageSize ?? PAGE_SIZE}&after=${encodeURIComponent(after)}`;
   const reply = await call(path, { timeout: 60_000 }).catch((error) => error);
-  if (ours !== visit) return;
+  if (ours !== visit || (list.live && $("#list-table").matches(":active"))) return;
   if (reply instanceof Error) return note(reply.message, "bad");
   const items = [...shown, ...(list.items(reply) ?? [])];
   $("#list-table").replaceChildren(...tableRows(list.columns, items, "None."));
-  if (reply.incomplete || reply.silent_nodes) note("Some nodes did not answer, so this may be incomplete.", "warn");
-  else note(list.note?.(reply) ?? "");
+  gap ||= gapIn(reply);
+  note(`${asOfNow()} ${gap || (list.note?.(reply) ?? "")}`, gap ? "warn" : "quiet");
   $("#list-more").hidden = !reply.next;
-  $("#list-more").onclick = () => showPage(list, items, reply.next, ours);
+  $("#list-more").onclick = () => showPage(list, items, reply.next, ours, gap);
 }
 
 onNavigation(async () => {
   const ours = ++visit;
+  live = undefined;
   if (page() !== "list") return;
   for (const part of ["#list-title", "#list-orders", "#list-table"]) $(part).replaceChildren();
   const [kind, query] = location.hash.slice(2).split("?");
@@ -132,4 +136,7 @@ onNavigation(async () => {
   $("#list-orders").replaceChildren(...Object.entries(list.order ? ORDERS : {}).map(([order, label]) =>
     Object.assign(listLink(`databases?sort=${order}`, label), { ariaCurrent: order === list.order ? "page" : null })));
   await showPage(list, [], "", ours);
+  if (list.live && ours === visit) live = list;
 });
+
+every(2000, async () => live && showPage(live, [], "", visit));

@@ -7,6 +7,7 @@ import {
 const CHART_POINTS = 60;
 const NODES_SHOWN = 12;
 const BUSIEST_SHOWN = 7;
+const PATIENCE = 4000; // milliseconds, after which the last verdict no longer stands
 
 const samples = []; // the last CHART_POINTS overviews' figures
 let overview; // the last one
@@ -16,11 +17,14 @@ let allNodes = false;
 let findingsShown;
 
 every(1000, async () => {
+  const overdue = setTimeout(() => showSilence({}), PATIENCE);
   try {
     overview = await call("v1/status", { timeout: 15000 });
   } catch (error) {
     if (!signedOut()) showSilence(error);
     return;
+  } finally {
+    clearTimeout(overdue);
   }
   samples.push({ rate: overview.rate, p99: overview.p99_ms });
   if (samples.length > CHART_POINTS) samples.shift();

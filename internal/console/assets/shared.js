@@ -58,9 +58,20 @@ export function onNavigation(show) {
   show();
 }
 
+/** @type {{id?: string}} the database that the address has led to. Its name may pass on while the page is open. */
+export let shown;
+
 onNavigation(() => {
+  shown = {};
   for (const part of document.querySelectorAll("[data-page]")) part.hidden = part.dataset.page !== page();
 });
+
+// The second click of a double click would act again, or on whatever has taken the first one's place.
+addEventListener("click", (event) => {
+  if (event.detail < 2 || !event.target.closest("button")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
 
 // every calls refresh, one call at a time, while someone is looking. An answer that takes
 // long costs the nodes much, so it is asked for less often.
@@ -107,6 +118,24 @@ export async function call(path, { body, method = body ? "POST" : "GET", timeout
   const refused = response.status < 500 || reply.code === "NOT_APPLIED";
   throw Object.assign(new Error(reply.message), { refused });
 }
+
+/** @type {(path: string, options: Parameters<typeof call>[1]) => Promise<any>} call, for a request that changes something */
+export const act = (path, options) => call(path, options).catch((error) => {
+  if (error.refused || error.message.startsWith("OUTCOME_UNKNOWN")) throw error;
+  throw new Error("OUTCOME_UNKNOWN: there was no answer, so this may have taken effect.");
+});
+
+/** @type {(reply: any) => string} what a reply may lack, or "" */
+export function gapIn({ incomplete, silent, silent_nodes: nodes = silent }) {
+  if (nodes?.length) return `This may be incomplete: there was no answer from ${nodes.join(", ")}.`;
+  return incomplete ? "This may be incomplete: some nodes did not answer, or have crashed." : "";
+}
+
+/** @type {(time: string) => string} with all of its digits, so that a restore can take it */
+export const moment = (time) =>
+  `${new Date(time).toISOString().slice(0, 19).replace("T", " ")}${/\.\d+/.exec(time)?.[0] ?? ""} UTC`;
+
+export const asOfNow = () => `As of ${new Date().toISOString().slice(11, 19)} UTC.`;
 
 export const signedOut = () => !$("#sign-in").hidden;
 

@@ -5,25 +5,45 @@ const SETS_SESSION =
   /^[\s;]*(begin|commit|end|rollback|savepoint|release|pragma\b.*foreign_keys\s*[=(])/is;
 const COMMENTS_AND_QUOTES = /--.*|\/\*[^]*?\*\/|["'`[\]]/g;
 
+export const REPLACED = "another database has taken this name, or this one was rescued. Reload the page.";
+
+const BEGINS = /^[\s;]*(begin|savepoint)\b/i;
 const COMMITS = /^[\s;]*(commit|end)\b/i;
 const ROLLS_BACK = /^[\s;]*rollback\b/i;
+// Statements that do no harm if they run twice.
+const REPEATABLE = /^[\s;]*(select|values|explain|pragma|vacuum|begin|commit|end|rollback|savepoint|release)\b/i;
+
+/** @type {(begin: string, sql: string) => object[]} */
+const stepsAfter = (begin, sql) => [{ stmt: { sql: begin } }, { stmt: { sql }, condition: { type: "ok", step: 0 } }];
 
 // A Stream is the SQL session of the open database. It lasts from one run to the next, as the
 // shell's does, so that a transaction or a PRAGMA holds for the statements after it.
 export class Stream {
   baton = null;
-  // It is "none", "open", "broken" if it may lack a statement, or "committing" if it may have
-  // committed. A node cannot tell that a statement never reached it, and would commit the rest.
+  // It is "none", "open", "unbegun" if its BEGIN has failed, "broken" if it may lack a statement, or "committing"
+  // if it may have committed. A node cannot tell that a statement never reached it, and would commit the rest.
   transaction = "none";
+  hasSettings = false;
 
   get inTransaction() {
     return this.transaction !== "none";
   }
 
-  /** @param {string} name @param {typeof import("./shared.js").call} call */
-  constructor(name, call) {
-    this.call = call;
-    this.path = `db/${name}/v3/pipeline`;
+  /**
+   * @param {string} name @param {typeof import("./shared.js").call} call
+   * @param {{id?: string}} shown has the id of the database that the page shows, once that is known
+   */
+  constructor(name, call, shown = {}) {
+    Object.assign(this, { name, call, shown, path: `db/${name}/v3/pipeline` });
+  }
+
+  // bind gets a baton, which opens no later database of the name, and then makes sure whose it is.
+  async bind() {
+    const { baton } = await this.call(this.path, { body: { requests: [] }, timeout: 30_000 });
+    const { id } = await this.call(`v1/databases/${this.name}/id`, { method: "GET" });
+    if (!baton) throw new Error("the database does not answer");
+    if ((this.shown.id ??= id) !== id) throw new Error(REPLACED);
+    this.baton = baton;
   }
 
   // execute runs one statement. Unless it may write, it is never committed.
@@ -36,15 +56,48 @@ export class Stream {
     if (!writes && SETS_SESSION.test(bare)) {
       throw new Error("Not run: this has no effect unless writes are allowed.");
     }
+    if (this.transaction === "unbegun") {
+      if (!ROLLS_BACK.test(bare) || /\bto\b/i.test(bare)) throw new Error("Not run: the transaction did not begin. Run ROLLBACK.");
+      this.transaction = "none";
+      return { cols: [], rows: [], affected_row_count: 0 };
+    }
     this.admit(bare);
-    const steps = writes ? [{ stmt: { sql } }] : [
-      { stmt: { sql: "BEGIN TRANSACTION READONLY" } },
-      { stmt: { sql }, condition: { type: "ok", step: 0 } },
-    ];
-    const batch = { type: "batch", batch: { steps } };
-    const body = writes ? { baton: this.baton, requests: [batch, { type: "get_autocommit" }] }
-      : { requests: [batch, { type: "close" }] };
-    const reply = await this.call(this.path, { body, timeout: 60_000 }).catch((error) => {
+    if (writes && this.inTransaction) return this.send([{ stmt: { sql } }], bare, true);
+    let before;
+    try {
+      if (!this.baton) await this.bind().catch((error) => Promise.reject(new Error(`Not run: ${error.message}`)));
+      before = this.baton;
+      this.hasSettings ||= writes && /^[\s;]*pragma\b/i.test(bare);
+      if (!writes) return await this.send(stepsAfter("BEGIN TRANSACTION READONLY", sql), bare, false);
+      return await (REPEATABLE.test(bare) ? this.send([{ stmt: { sql } }], bare, true) : this.writeOnce(sql));
+    } catch (error) {
+      if (!this.inTransaction) this.baton = before;
+      if (BEGINS.test(bare)) this.transaction = "unbegun";
+      throw error;
+    }
+  }
+
+  // writeOnce commits in a call of its own. A browser sends a request again, unknown to the page, if its
+  // connection closes without an answer, and only a repeat of COMMIT is recognised.
+  /** @type {(sql: string) => Promise<any>} */
+  async writeOnce(sql) {
+    try {
+      const result = await this.send(stepsAfter("BEGIN", sql), "", true);
+      await this.send([{ stmt: { sql: "COMMIT" } }], "COMMIT", true);
+      return result;
+    } catch (error) {
+      if (this.transaction === "committing") throw new Error(`${error.message}. Run COMMIT to find out.`);
+      this.close();
+      this.transaction = "none";
+      throw error.message.startsWith("OUTCOME_UNKNOWN") ? new Error("There was no answer, and nothing was committed.") : error;
+    }
+  }
+
+  // send makes one call, and returns the result of its last step, whose SQL is bare.
+  /** @type {(steps: object[], bare: string, writes: boolean) => Promise<any>} */
+  async send(steps, bare, writes) {
+    const requests = [{ type: "batch", batch: { steps } }, { type: writes ? "get_autocommit" : "close" }];
+    const reply = await this.call(this.path, { body: { baton: this.baton, requests }, timeout: 60_000 }).catch((error) => {
       this.noteFailure(bare, !error.refused);
       // A refusal says nothing of an earlier COMMIT.
       if (!writes || (error.refused && this.transaction !== "committing")) throw error;
@@ -61,9 +114,6 @@ export class Stream {
     const error = answer.error ?? answer.response.result.step_errors.find(Boolean);
     if (["NOT_APPLIED", "OUTCOME_UNKNOWN"].includes(error?.code)) {
       this.noteFailure(bare, error.code === "OUTCOME_UNKNOWN");
-    }
-    if (error?.not_undone) {
-      throw new Error(`${error.message}; it was not undone: what it changed before that is committed`);
     }
     if (error) throw new Error(error.message);
     return answer.response.result.step_results.at(-1);

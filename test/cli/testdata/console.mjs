@@ -6,8 +6,8 @@ import { readFileSync } from "node:fs";
 const [file, url, name, ...statements] = process.argv.slice(2);
 const { Stream } = await import(`data:text/javascript;base64,${readFileSync(file, "base64")}`);
 
-const stream = new Stream(name, async (path, { body }) => {
-  const response = await fetch(`${url}/${path}`, { method: "POST", body: JSON.stringify(body) });
+const stream = new Stream(name, async (path, { body, method = "POST" }) => {
+  const response = await fetch(`${url}/${path}`, { method, body: JSON.stringify(body) });
   const reply = await response.json();
   if (response.ok) return reply;
   throw Object.assign(new Error(reply.message), { refused: true });
