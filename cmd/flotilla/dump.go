@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/exports/dump"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -19,23 +21,79 @@ import (
 // These match the outlines of statements. sqlite3, D1 and Python each begin a dump in their own way.
 var (
 	turnsKeysOff = regexp.MustCompile(`^PRAGMA FOREIGN_KEYS = OFF`)
-	beginsDump   = regexp.MustCompile(turnsKeysOff.String() + `|^PRAGMA DEFER_FOREIGN_KEYS = TRUE|^BEGIN TRANSACTION ;`)
-	withinDump   = regexp.MustCompile(beginsDump.String() +
-		`|^(INSERT INTO|CREATE (TABLE|VIRTUAL|UNIQUE|INDEX|VIEW|TRIGGER)|ANALYZE|COMMIT|PRAGMA WRITABLE_SCHEMA =|DELETE FROM SQLITE_SEQUENCE)`)
+	defersKeys   = regexp.MustCompile(`^PRAGMA DEFER_FOREIGN_KEYS = TRUE`)
+	beginsDump   = regexp.MustCompile(turnsKeysOff.String() + `|` + defersKeys.String() + `|^BEGIN TRANSACTION ;`)
+	withinDump   = regexp.MustCompile(beginsDump.String() + `|^(INSERT INTO|CREATE (TABLE|VIRTUAL|UNIQUE|INDEX|VIEW|TRIGGER)|` +
+		`ANALYZE|COMMIT|ROLLBACK( ;)?$|PRAGMA WRITABLE_SCHEMA =|DELETE FROM SQLITE_SEQUENCE)`)
 )
+
+// errUncheckedEnd is for a dump like D1's, which has no transaction.
+var errUncheckedEnd = errors.New("it does not end in COMMIT, so nothing shows whether it was cut short; " +
+	"if you know that it was not, add --whole")
+
+// addWholeFlag adds the flag that overrides errUncheckedEnd. It has no gain to measure, and is off because half a dump
+// would pass for all. Give it once the file's size or last rows are checked. See journal/decisions/dumps.md.
+func addWholeFlag(cmd *cobra.Command, whole *bool) {
+	cmd.Flags().BoolVar(whole, "whole", false, "take a dump for whole although it does not end in COMMIT, as D1's does not")
+}
 
 func (s scriptStep) outline() string { return strings.Join(sqlite.Outline(s.sql, 4), " ") }
 
-func isDump(steps []scriptStep) bool {
-	return len(steps) > 0 && beginsDump.MatchString(steps[0].outline()) &&
-		!slices.ContainsFunc(steps, func(s scriptStep) bool {
-			return !withinDump.MatchString(s.outline()) || dump.Queries(s.sql)
-		})
+func (s scriptStep) isFinished() bool {
+	_, end := sqlite.Cut([]byte(s.sql))
+	return end > 0
 }
 
-// runPiped runs a script from standard input. A whole dump of objects that the database lacks goes through
-// a local file. Anything else runs as it is written.
-func (s *shell) runPiped(ctx context.Context, script []byte) error {
+// mayBeOfDump reports whether a dump could have the statement, or one that was cut to this.
+func (s scriptStep) mayBeOfDump() bool {
+	outline := s.outline()
+	isCut := func(whole string) bool { return strings.HasPrefix(whole, outline) && s.dot == nil && !s.isFinished() }
+	return withinDump.MatchString(outline) && !dump.Queries(s.sql) || slices.ContainsFunc([]string{
+		"INSERT INTO", "CREATE TABLE", "CREATE VIRTUAL", "CREATE UNIQUE", "CREATE INDEX", "CREATE VIEW", "CREATE TRIGGER",
+		"ANALYZE", "DELETE FROM SQLITE_SEQUENCE",
+	}, isCut)
+}
+
+func isDump(steps []scriptStep) bool {
+	if len(steps) < 2 || !beginsDump.MatchString(steps[0].outline()) ||
+		slices.ContainsFunc(steps, func(s scriptStep) bool { return !s.mayBeOfDump() }) {
+		return false
+	}
+	// One that creates nothing is known by a start that a person would hardly type.
+	return defersKeys.MatchString(steps[0].outline()) || beginsDump.MatchString(steps[1].outline()) ||
+		slices.ContainsFunc(steps, func(s scriptStep) bool { return startsWith(s.sql, "CREATE") })
+}
+
+// bodyOf returns a dump's statements without those of its transactions, or why it is not whole.
+func bodyOf(steps []scriptStep, whole bool) (body []scriptStep, _ error) {
+	open, committed := false, false
+	for _, step := range steps {
+		switch verb := sqlite.VerbOf([]byte(step.sql)); {
+		case verb == sqlite.Rollback:
+			return nil, fmt.Errorf("line %d: %w", step.line, dump.ErrRollsBack)
+		case verb == sqlite.Commit:
+			open, committed = false, true
+		case !step.isFinished():
+			return nil, fmt.Errorf("line %d: %w", step.line, dump.ErrNoSemicolon)
+		case verb == sqlite.MayEnd || verb == sqlite.Begin && open:
+			return nil, fmt.Errorf("line %d: %w", step.line, dump.ErrNoCommit)
+		case verb == sqlite.Begin:
+			open = true
+		case !turnsKeysOff.MatchString(step.outline()):
+			body, committed = append(body, step), false
+		}
+	}
+	switch {
+	case open:
+		return nil, dump.ErrNoCommit
+	case !committed && !whole && defersKeys.MatchString(steps[0].outline()):
+		return nil, errUncheckedEnd
+	}
+	return body, nil
+}
+
+// runPiped runs a script from standard input. One that looks like a dump is one transaction.
+func (s *shell) runPiped(ctx context.Context, script []byte, whole bool) error {
 	text := script
 	if dump.HasCRLF(script) {
 		text = bytes.ReplaceAll(script, []byte("\r\n"), []byte("\n"))
@@ -43,40 +101,61 @@ func (s *shell) runPiped(ctx context.Context, script []byte) error {
 	steps, err := parseScript(text)
 	if err != nil {
 		return err
-	}
-	d := dump.Recognize(bytes.NewReader(script))
-	if d == nil || !isDump(steps) {
+	} else if !isDump(steps) {
 		return s.runSteps(ctx, steps)
 	}
-	dir, err := os.MkdirTemp("", "flotilla-sql-")
+	body, err := bodyOf(steps, whole)
 	if err != nil {
-		return s.runSteps(ctx, steps)
+		return fmt.Errorf("nothing of the dump was loaded: %w", err)
 	}
-	defer os.RemoveAll(dir)
-	path := filepath.Join(dir, "dump.db")
-	if d.Load(ctx, path) != nil { // it builds on what the database has, or will fail there too
-		return s.runSteps(ctx, steps)
-	}
-	replay, obstacle := dump.OpenReplay(ctx, path)
+	keysOff := turnsKeysOff.MatchString(steps[0].outline())
+	obstacle, err := s.replay(ctx, script, keysOff)
 	if obstacle == nil {
-		defer replay.Close()
-		obstacle = s.checkReplay(ctx, replay, turnsKeysOff.MatchString(steps[0].outline()))
+		return err
 	}
-	if obstacle == nil {
-		return s.replay(ctx, replay)
-	}
-	if err := s.runSteps(ctx, steps); err != nil {
-		return fmt.Errorf("%w\nIt ran as a script and not as a dump, since %v. "+
-			"'flotilla db import' makes a new database from any dump", err, obstacle)
+	err = s.inOneTransaction(ctx, keysOff, func() error { return s.runInBatches(ctx, body) })
+	if err != nil {
+		return fmt.Errorf("%w\nIt ran as it is written, since %v", err, obstacle)
 	}
 	return nil
 }
 
+// replay takes a dump through a local file, which can run statements that a tenant may not. It returns an
+// obstacle, and has changed nothing, if that would not have the effect of the dump.
+func (s *shell) replay(ctx context.Context, script []byte, keysOff bool) (obstacle, _ error) {
+	d := dump.Recognize(bytes.NewReader(script))
+	if d == nil {
+		return errors.New("it begins with a long comment"), nil
+	}
+	dir, err := os.MkdirTemp("", "flotilla-sql-")
+	if err != nil {
+		return err, nil
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, "dump.db")
+	if err := d.Load(ctx, path); err != nil {
+		return fmt.Errorf("it does not load by itself (%w)", err), nil
+	}
+	replay, err := dump.OpenReplay(ctx, path)
+	if err != nil {
+		return err, nil
+	}
+	defer replay.Close()
+	if err := s.checkReplay(ctx, replay, keysOff); err != nil {
+		return err, nil
+	}
+	err = s.inOneTransaction(ctx, true, func() error {
+		return replay.Run(ctx, func(sql string) error { return s.stream.Sequence(ctx, sql) })
+	})
+	if err == nil && replay.LeftOut != nil {
+		fmt.Fprintf(s.errs, "Note: only 'flotilla db import' brings Flotilla's own records: %s.\n",
+			printable(strings.Join(replay.LeftOut, ", ")))
+	}
+	return nil, err
+}
+
 // checkReplay returns why a replay would not have the effect of its dump.
 func (s *shell) checkReplay(ctx context.Context, replay *dump.Replay, keysOff bool) error {
-	if replay.HasRows(ctx, "libsql_flotilla_migrations") {
-		return errors.New("it has a record of migrations")
-	}
 	existing, err := s.stream.Execute(ctx, "SELECT name FROM sqlite_schema")
 	for _, row := range existing.Rows {
 		if name := row[0].Text(); replay.Creates(name) {
@@ -89,25 +168,41 @@ func (s *shell) checkReplay(ctx context.Context, replay *dump.Replay, keysOff bo
 	return replay.CheckForeignKeys(ctx)
 }
 
-func (s *shell) replay(ctx context.Context, replay *dump.Replay) error {
-	run := func(sql string) error {
-		_, err := s.stream.Execute(ctx, sql)
-		return err
+// runInBatches spares a round trip for each row, for which a transaction has no time.
+func (s *shell) runInBatches(ctx context.Context, steps []scriptStep) error {
+	var batch strings.Builder
+	first := 0
+	for i, step := range steps {
+		if batch.WriteString(step.sql); batch.Len() < dump.BatchSize && i < len(steps)-1 {
+			continue
+		}
+		if err := s.stream.Sequence(ctx, batch.String()); err != nil {
+			return fmt.Errorf("lines %d to %d: %w", steps[first].line, step.line, err)
+		}
+		batch.Reset()
+		first = i + 1
 	}
-	err := run("PRAGMA foreign_keys = OFF")
-	if err == nil {
-		err = run("BEGIN IMMEDIATE")
+	return nil
+}
+
+func (s *shell) inOneTransaction(ctx context.Context, keysOff bool, load func() error) (err error) {
+	if keysOff {
+		_, err = s.stream.Execute(ctx, "PRAGMA foreign_keys = OFF")
 	}
 	if err == nil {
-		err = replay.Run(ctx, run)
+		_, err = s.stream.Execute(ctx, "BEGIN IMMEDIATE")
 	}
 	if err == nil {
-		if err = run("COMMIT"); client.Uncertain(err) {
+		err = load()
+	}
+	if err == nil {
+		if _, err = s.stream.Execute(ctx, "COMMIT"); client.Uncertain(err) {
 			return fmt.Errorf("%w\n%s: the whole dump", err, inDoubt)
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w\n%s: the whole dump. 'flotilla db import' takes one of any size", err, rolledBack)
+		return fmt.Errorf("%w\n%s: the whole dump. 'flotilla db import' makes a new database from any dump, "+
+			"of any size", err, rolledBack)
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ type importer struct {
 	*remote
 	parallel                 int
 	skipExisting, incomplete bool
+	whole                    bool
 	appliedThrough           string
 
 	ran      tally           // of the migrations that the imported databases got
@@ -75,6 +76,7 @@ docs/operations.md shows how to put an export in place of a live database.`,
 	// for a whole one. Turn it on when no complete set is left. See journal/decisions/exports.md.
 	flags.BoolVar(&im.incomplete, "incomplete", false,
 		"import an export that was not finished, or a salvage that lacks databases or holds")
+	addWholeFlag(cmd, &im.whole)
 	cmd.PreRunE = func(*cobra.Command, []string) error { return refuseEmpty(cmd, "applied-through") }
 	return cmd
 }
@@ -95,7 +97,7 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 		}
 		defer os.RemoveAll(dir)
 		loaded := filepath.Join(dir, "dump"+exports.Suffix)
-		if err := d.Load(ctx, loaded); err != nil {
+		if err := im.load(ctx, d, loaded); err != nil {
 			return fmt.Errorf("%s: %w; nothing was imported", path, err)
 		}
 		if source, err = exports.Open(loaded, nil); err != nil {
@@ -119,6 +121,15 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 	}
 	return im.report(importSummary{s, im.ran.counts()}, "Imported %s (%s). Its URL is %s%s", name,
 		formatBytes(s.Bytes), im.URL(name), im.ran.text())
+}
+
+func (im *importer) load(ctx context.Context, d *dump.Dump, path string) error {
+	if err := d.Load(ctx, path); err != nil {
+		return err
+	} else if !d.EndsInCommit() && !im.whole {
+		return errUncheckedEnd
+	}
+	return dump.CheckRowIDs(ctx, path)
 }
 
 type importSummary struct {
@@ -195,6 +206,25 @@ func (im *importer) restoreHold(ctx context.Context, name string) error {
 	return im.HoldMigrations(ctx, name)
 }
 
+// restoreBareHolds restores those of the names that have no file among names, which are sorted.
+func (im *importer) restoreBareHolds(ctx context.Context, manifest *exports.Manifest, names []string) error {
+	var held []string
+	if manifest != nil {
+		held = manifest.Held
+	} else if im.salvaged != nil && im.salvaged.Holds != nil {
+		held = *im.salvaged.Holds
+	}
+	for _, name := range held {
+		if _, hasFile := slices.BinarySearch(names, name); hasFile {
+			continue
+		}
+		if err := im.restoreHold(ctx, name); err != nil {
+			return fmt.Errorf("nothing was imported, since the hold of %s comes first: %w", printable(name), err)
+		}
+	}
+	return nil
+}
+
 // compare settles the import of a database that exists, perhaps from an earlier run.
 func (im *importer) compare(ctx context.Context, name string, source *exports.Source,
 ) (copySummary, error) {
@@ -226,6 +256,9 @@ func (im *importer) importAll(ctx context.Context, dir string) error {
 	}
 	existing, err := im.allDatabases(ctx)
 	if err != nil {
+		return err
+	}
+	if err := im.restoreBareHolds(ctx, manifest, names); err != nil {
 		return err
 	}
 	s, err := im.copyAll(ctx, "Importing", names, im.parallel,
@@ -319,6 +352,11 @@ func (im *importer) survey(dir string) (names []string, _ *exports.Manifest, _ e
 				"flotilla db import NAME %s", dir, exports.Suffix, printable(filepath.Join(dir, files[i].Name())))
 		}
 		return nil, nil, fmt.Errorf("%s holds no %s files", dir, exports.Suffix)
+	}
+	if manifest == nil && im.salvaged == nil {
+		if err := refuseLeftOut(dir); err != nil {
+			return nil, nil, err
+		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names), manifest, nil

@@ -18,7 +18,7 @@ import (
 
 func newSQLCommand() *cobra.Command {
 	var (
-		all        bool
+		all, whole bool
 		formatName string
 		parallel   int
 	)
@@ -65,12 +65,13 @@ Databases that fail are named on standard error, and the exit code is then 3.`,
 		if err != nil {
 			return err
 		}
-		return s.runPiped(ctx, script)
+		return s.runPiped(ctx, script, whole)
 	})
 	flags := cmd.Flags()
 	// Asks every database with one command; the time saved was not measured. Off because it wakes
 	// them all. Turn it on for a question about the whole fleet. No journal entry is about it.
 	flags.BoolVar(&all, "all", false, "run one read on every database")
+	addWholeFlag(cmd, &whole)
 	flags.StringVar(&formatName, "format", "table", "table, csv, or json for an object to a line")
 	flags.IntVar(&parallel, "parallel", 16, "databases to read at once, with --all")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(

@@ -189,6 +189,7 @@ func (s *Stream) Close(ctx context.Context) error {
 type request struct {
 	Type string     `json:"type"`
 	Stmt *statement `json:"stmt,omitempty"`
+	SQL  string     `json:"sql,omitempty"` // of a sequence
 }
 
 type statement struct {

@@ -17,7 +17,7 @@ a file's import took 6.5, 5.5 and 5.0 s, alternately with those.
 **Line ends.** Python writes a string's CR LF as it is, so turning each into LF would change data. Leaving all would change it too, once an editor has converted the file.
 So the end of the first statement's line decides.
 
-**Not done.** A dump without a transaction, as D1's is, cannot be told from one that was cut between two statements. Its shape was tested, but no file from D1 itself.
+**Its end.** A dump without a transaction, as D1's is, cannot be told from one that was cut between two statements, so it needs `--whole`. Its shape was tested, but no file from D1 itself.
 
 ## Through `flotilla sql`
 
@@ -25,7 +25,7 @@ There the database exists, and the token may be a tenant's, so only a tenant's S
 objects that the database lacks, is loaded into a local file too. That file is then read out as plain statements, in one transaction, with 256 KiB of rows to
 an `INSERT`. A virtual table gets its rows through its own interface, so no code knows its shadow tables. Statistics are gathered anew, and old keys are left out.
 
-Any other script runs as it is written, as it always has. So does a dump that this way would change: one with a contentless full-text table or an index that differs from its content, with a record
+Any other script runs as it is written, as it always has. So does, but in one transaction, a dump that this way would change: one with a contentless full-text table or an index that differs from its content, with a record
 of migrations, or with orphans while it does not turn foreign keys off. If that then fails, the error gives the reason and names `db import`.
 
 A dump of 100,000 rows and 13 MB took 4.0 s, in one run with three nodes and the command on two busy CPUs.

@@ -29,6 +29,12 @@ const (
 	dumpedBooks = "7A77C3B66C663B0D0A69742773/00FF/2/."
 )
 
+func dumpOf(t *testing.T, sql string) string {
+	dump, err := exec.Command("sqlite3", ":memory:", sql, ".dump").Output()
+	must(t, err)
+	return string(dump)
+}
+
 func TestDumpsImport(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
@@ -58,7 +64,9 @@ func TestDumpsImport(t *testing.T) {
 	loadBooks("python", python)
 	loadBooks("notepad", "\ufeff-- books\r\n"+windows)
 	loadBooks("powershell", wide)
-	loadBooks("d1", asD1(python))
+	load("d1", asD1(python), 1, "--whole")
+	o.want(0, line("db import --whole d1", filepath.Join(dir, "dump")), "Imported")
+	expect("d1", readBooks, dumpedBooks)
 
 	keyed, exported := n.Client, filepath.Join(dir, "own.db")
 	keyed.Key = "a key"
@@ -69,8 +77,8 @@ func TestDumpsImport(t *testing.T) {
 	must(t, err)
 	loadBooks("own", string(own))
 	loadBooks("recovered", ".dbconfig defensive off\n"+current)
-	load("schema", "CREATE TABLE t (a INTEGER PRIMARY KEY AUTOINCREMENT);\nCREATE TABLE sqlite_sequence(name,seq);\n"+
-		"CREATE TABLE sqlite_stat1(tbl,idx,stat);\n", 0, "Imported")
+	load("schema", "BEGIN; CREATE TABLE t (a INTEGER PRIMARY KEY AUTOINCREMENT);\nCREATE TABLE sqlite_sequence(name,seq);\n"+
+		"CREATE TABLE sqlite_stat1(tbl,idx,stat);\nCOMMIT;", 0, "Imported")
 
 	other := filepath.Join(dir, "other.db")
 	for dump, says := range map[string]string{
@@ -82,6 +90,8 @@ func TestDumpsImport(t *testing.T) {
 		"CREATE TABLE t (a); VACUUM INTO '" + other + "';":                  "authoriz",
 		"CREATE TABLE t (a); ATTACH '" + other + "' AS o;":                  "authoriz",
 		"BEGIN; COMMIT;": "creates nothing",
+		dumpOf(t, `CREATE TABLE t (a); INSERT INTO t (rowid, a) VALUES (2, 'rent'), (3, 'tax');
+			CREATE VIRTUAL TABLE f USING fts5(a, content=t); INSERT INTO f (f) VALUES ('rebuild')`): "--preserve-rowids",
 	} {
 		load("bad", dump, 1, says)
 	}
@@ -110,7 +120,7 @@ func TestDumpsLoadThroughSQL(t *testing.T) {
 	}
 	python := readDump(t, "python-3.11.sql")
 	for name, dump := range map[string]string{
-		"current": readDump(t, "sqlite-3.53.sql"), "python": python, "d1": asD1(python),
+		"current": readDump(t, "sqlite-3.53.sql"), "python": python,
 		"notepad": "\ufeff" + strings.ReplaceAll(python, "\n", "\r\n"),
 	} {
 		load(name, dump, readBooks, dumpedBooks)
@@ -140,7 +150,7 @@ func TestDumpsLoadThroughSQL(t *testing.T) {
 		line("sql python"), "FOREIGN KEY", "db import")
 	o.pipe("BEGIN TRANSACTION; CREATE TABLE c (p); INSERT INTO c VALUES (41) RETURNING p + 1; COMMIT;", 0,
 		line("sql python"), "42")
-	o.pipe("BEGIN TRANSACTION; CREATE TABLE cut (a);", 1, line("sql python"), "ended inside a transaction")
+	o.pipe("BEGIN TRANSACTION; CREATE TABLE cut (a);", 1, line("sql python"), "without COMMIT")
 	load("upsert", `BEGIN TRANSACTION; CREATE TABLE p (id PRIMARY KEY); CREATE TABLE c (p REFERENCES p ON UPDATE CASCADE);
 		INSERT INTO p VALUES (1); INSERT INTO c VALUES (1); INSERT INTO p VALUES (1) ON CONFLICT DO UPDATE SET id = 42;
 		INSERT INTO p VALUES (1); COMMIT;`, "SELECT p FROM c", "42")
@@ -154,4 +164,63 @@ func TestDumpsLoadThroughSQL(t *testing.T) {
 		load(module, sqlite3(":memory:", partial+"INSERT INTO f (rowid, a) VALUES (2, 'private');"),
 			"SELECT 40 + rowid FROM f WHERE f MATCH 'private'", "42")
 	}
+}
+
+func TestAPipedDumpLoadsWhollyOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Options{}).Nodes[0]
+	o, python := operator{t, n}, readDump(t, "python-3.11.sql")
+	d1 := asD1(python)
+	must(t, n.Create("acme", nil))
+	o.want(0, line("sql acme", "CREATE TABLE parent (a INTEGER PRIMARY KEY)"))
+	o.pipe(d1, 1, line("sql acme"), "--whole")
+	for dump, says := range map[string]string{
+		d1:                                       "already exists",
+		d1[:strings.Index(d1, "TABLE parent")+3]: "cut short",
+		d1[:strings.Index(d1, "AUTOINCREMENT")]:  "cut short",
+		strings.Replace(python, "COMMIT;", "ROLLBACK; -- due to errors", 1):                                    ".recover",
+		dumpOf(t, "CREATE TABLE first (a)") + python:                                                           "already exists",
+		dumpOf(t, "CREATE TABLE t (a); CREATE TABLE _flotillas AS SELECT 1"):                                   "db import",
+		dumpOf(t, "CREATE VIRTUAL TABLE f USING fts5(a, -- none\n content=''); INSERT INTO f VALUES ('rent')"): "without content",
+	} {
+		o.pipe(dump, 1, line("sql acme --whole"), says)
+		o.want(0, line("sql acme", "SELECT count(*) || ' object' FROM sqlite_schema WHERE name NOT LIKE '%flotilla\\_%' ESCAPE '\\'"), "1 object")
+	}
+
+	must(t, n.Create("whole", nil))
+	o.pipe(d1, 0, line("sql whole --whole"))
+	o.want(0, line("sql whole", readBooks), dumpedBooks)
+	o.pipe("PRAGMA defer_foreign_keys=TRUE;\n"+strings.Repeat("INSERT INTO child VALUES (9, 0);\n", 20000)+
+		"INSERT INTO parent VALUES (9, '');", 0, line("sql whole --whole"))
+	o.pipe(dumpOf(t, `CREATE TABLE docs (id INTEGER PRIMARY KEY, body); INSERT INTO docs VALUES (1, 'rent');
+		CREATE VIRTUAL TABLE page USING fts5(body, content='docs'); INSERT INTO page (page) VALUES ('rebuild');
+		CREATE TABLE page_content AS SELECT 'kept' AS a;
+		CREATE VIRTUAL TABLE old USING fts3(body); CREATE TABLE old_docsize AS SELECT 'too' AS b;
+		CREATE VIRTUAL TABLE notes USING fts5(note -- , content='docs'
+		); INSERT INTO notes VALUES ('due')`), 0, line("sql whole"))
+	o.want(0, line("sql whole", `SELECT concat_ws(' ', body, a, b, note, (SELECT count(*) FROM child))
+		FROM page('rent'), page_content, old_docsize, notes('due')`), "rent kept too due 20002")
+}
+
+func TestAnImportOfAFolderLeavesNothingOut(t *testing.T) {
+	t.Parallel()
+	o, dir := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}, t.TempDir()
+	stock(t, filepath.Join(dir, "acme.db"), "CREATE TABLE t (a)")
+	write(t, dir, "README.md", "Create each firm from these.")
+	must(t, os.Mkdir(filepath.Join(dir, "more"), 0o700))
+	for name, text := range map[string]string{
+		"globex.sql": "-- a dump", "globex.dump": "BEGIN;", "initech.db.gz": "\x1f\x8b", "more/hooli.db": "SQLite format 3\x00",
+	} {
+		write(t, dir, name, text)
+		o.want(1, line("db import", dir), name+" would be left out")
+		must(t, os.Remove(filepath.Join(dir, name)))
+	}
+	o.want(0, line("db import", dir), "Imported 1 database")
+
+	exported := filepath.Join(t.TempDir(), "all")
+	o.want(0, line("migrate --hold absent"))
+	o.want(0, line("db export --all", exported))
+	o.want(0, line("migrate --release absent"))
+	o.want(0, line("db import", exported))
+	o.want(0, line("migrate"), "Held: absent")
 }

@@ -30,7 +30,8 @@ import (
 type Dump struct {
 	text *bufio.Reader
 	// crlf says that its lines end as on Windows. Those inside its strings were then converted too.
-	crlf bool
+	crlf      bool
+	committed bool // nothing but settings has followed the last COMMIT so far
 }
 
 // Recognize returns nil unless r begins like a dump.
@@ -47,7 +48,7 @@ func Recognize(r io.Reader) *Dump {
 	if len(first) == 0 || !slices.Contains([]string{"PRAGMA", "BEGIN", "CREATE", "DROP", "INSERT"}, first[0]) {
 		return nil
 	}
-	return &Dump{text, HasCRLF(head)}
+	return &Dump{text: text, crlf: HasCRLF(head)}
 }
 
 // HasCRLF reports whether the lines of a script end as on Windows, by that of its first statement.
@@ -88,6 +89,16 @@ func init() { sql.Register(driverName, driver) }
 
 var newline = []byte("\n")
 
+// Why a dump may not be whole.
+var (
+	ErrNoCommit    = errors.New("it ends without COMMIT, as a dump does that was cut short")
+	ErrNoSemicolon = errors.New("its last statement has no semicolon, as in a dump that was cut short")
+	ErrRollsBack   = errors.New("it rolls back, as sqlite3's dump of a damaged database does; try its .recover")
+)
+
+// EndsInCommit reports, after Load, whether the dump shows that it was not cut between two statements.
+func (d *Dump) EndsInCommit() bool { return d.committed }
+
 // Load runs the dump into a new file. After an error, that file is of no use.
 func (d *Dump) Load(ctx context.Context, path string) (err error) {
 	if err := sqlite.Initialize(); err != nil {
@@ -118,7 +129,7 @@ func (d *Dump) Load(ctx context.Context, path string) (err error) {
 		return fmt.Errorf("line %d: %w", lines.current, err)
 	}
 	if !conn.AutoCommit() {
-		return errors.New("it ends without COMMIT, as a dump does that was cut short")
+		return ErrNoCommit
 	}
 	if made, err := os.Stat(path); err != nil || made.Size() == 0 {
 		return cmp.Or(err, errors.New("it creates nothing; for an empty database, use 'flotilla db create'"))
@@ -141,7 +152,9 @@ func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 	case strings.ContainsRune(sql, 0):
 		return errors.New("it has a NUL byte, so the file is damaged")
 	case sqlite.VerbOf([]byte(sql)) == sqlite.Rollback:
-		return errors.New("it rolls back, as sqlite3's dump of a damaged database does; try its .recover")
+		return ErrRollsBack
+	case sqlite.Outline(sql, 1)[0] != "PRAGMA":
+		d.committed = sqlite.VerbOf([]byte(sql)) == sqlite.Commit
 	}
 	_, err := conn.Exec(sql, nil)
 	if err == nil || ownTable.MatchString(err.Error()) {
@@ -165,7 +178,7 @@ func (s *splitter) split(text []byte, atEOF bool) (advance int, statement []byte
 		return end, text[start:end], nil
 	}
 	if atEOF && start < len(text) {
-		return 0, nil, errors.New("its last statement has no semicolon, as in a dump that was cut short")
+		return 0, nil, ErrNoSemicolon
 	}
 	return 0, nil, nil
 }

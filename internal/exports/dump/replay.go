@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -13,84 +12,87 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// batchSize is about how long an INSERT of many rows gets.
-const batchSize = 256 << 10
+// BatchSize is about how much of a dump goes into one call.
+const BatchSize = 256 << 10
 
 // A Replay turns the file that [Dump.Load] has made into statements that a tenant may run, with foreign keys
 // off. A dump's own may not: they write to sqlite_schema, to virtual tables' data and to Flotilla's tables.
 type Replay struct {
 	db      *sql.DB
-	objects []object // in the order of their creation
+	objects []object
+	// LeftOut names the tables in which a cluster kept its own records of the database that was dumped.
+	LeftOut []string
 }
 
 // An object is one of the dump's own tables, indexes, views or triggers.
 type object struct {
 	kind, name, sql string // kind is as in sqlite_schema, or "virtual"
 	hasRowid        bool
-	hasShadows      bool // it is a virtual table that stores something
+	table           string   // as in sqlite_schema
+	shadows         []string // see shadowsOf
 }
 
-// contentOption finds where a full-text table takes its text from, if not from itself.
-var contentOption = regexp.MustCompile(`(?i)[(,]\s*content\s*=\s*(''|""|[,)])?`)
-
-// OpenReplay fails if the file holds something that only an import can bring in.
-func OpenReplay(ctx context.Context, path string) (*Replay, error) {
+// open lists all objects of the file but SQLite's own.
+func open(ctx context.Context, path string) (*Replay, error) {
 	db, err := sql.Open(driverName, path)
 	if err != nil {
 		return nil, err
 	}
 	r := &Replay{db: db}
 	var o object
-	var table string
-	err = r.each(ctx, `SELECT coalesce(l.type, s.type), s.name, s.tbl_name, s.sql, l.wr IS 0,
-			EXISTS (SELECT 1 FROM pragma_table_list h WHERE l.type = 'virtual' AND h.type = 'shadow'
-				AND h.name IN (s.name || '_data', s.name || '_segdir', s.name || '_node'))
+	err = r.each(ctx, `SELECT iif(l.type = 'virtual', l.type, s.type), s.name, s.tbl_name, s.sql, l.wr IS 0
 		FROM sqlite_schema s LEFT JOIN pragma_table_list(s.name) l ON s.type = 'table' AND l.schema = 'main'
 		WHERE s.sql IS NOT NULL ORDER BY s.rowid`,
-		[]any{&o.kind, &o.name, &table, &o.sql, &o.hasRowid, &o.hasShadows}, func() error {
-			if content := contentOption.FindStringSubmatch(o.sql); o.kind == "virtual" && content != nil && content[1] != "" {
-				return fmt.Errorf("%s is a full-text table without content", o.name)
-			}
-			if o.kind == "virtual" && strings.Contains(sqltext.Upper(o.sql), "LANGUAGEID") {
-				return fmt.Errorf("%s is a full-text table of several languages", o.name)
-			}
-			if o.kind != "shadow" && !sqltext.IsReserved(table) && !sqltext.HasPrefixFold(table, "sqlite_") {
+		[]any{&o.kind, &o.name, &o.table, &o.sql, &o.hasRowid}, func() error {
+			if !sqltext.HasPrefixFold(o.table, "sqlite_") {
 				r.objects = append(r.objects, o)
 			}
 			return nil
 		})
-	if err == nil {
-		err = r.checkIndexes(ctx)
-	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return r, nil
 }
 
-// indexesAnother reports whether it is a full-text table whose text is elsewhere. A replay rebuilds those.
-func (o object) indexesAnother() bool { return o.hasShadows && contentOption.MatchString(o.sql) }
-
-// checkIndexes fails if a rebuild would change what a search finds, as when rows were left out on purpose.
-func (r *Replay) checkIndexes(ctx context.Context) error {
-	for _, o := range r.objects {
-		if !o.indexesAnother() {
-			continue
-		}
-		check := "INSERT INTO %s (%[1]s) VALUES ('integrity-check')"
-		if r.isFTS5(ctx, o) {
-			check = "INSERT INTO %s (%[1]s, rank) VALUES ('integrity-check', 1)"
-		}
-		if _, err := r.db.ExecContext(ctx, fmt.Sprintf(check, sqltext.Quoted(o.name))); err != nil {
-			return fmt.Errorf("the full-text index %s differs from its content", o.name)
-		}
+// OpenReplay fails if the file holds something that only an import can bring in.
+func OpenReplay(ctx context.Context, path string) (*Replay, error) {
+	r, err := open(ctx, path)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if err := r.choose(ctx); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
 }
 
-func (r *Replay) isFTS5(ctx context.Context, o object) bool {
-	settings := o.name + "_config"
-	return o.hasShadows && !r.Creates(settings) && r.HasRows(ctx, settings)
+// choose keeps the objects that a replay creates. Virtual tables come last, since a node takes no table
+// whose name would do for part of one that exists.
+func (r *Replay) choose(ctx context.Context) (err error) {
+	var virtual, others []object
+	for _, o := range r.objects {
+		switch {
+		case sqltext.SameName(o.name, "libsql_flotilla_migrations") && r.hasRows(ctx, o.name):
+			return errors.New("it has a record of migrations")
+		case sqltext.HasPrefixFold(o.table, sqltext.ReservedPrefix+"_"):
+			r.LeftOut = append(r.LeftOut, o.name)
+		case o.kind != "virtual":
+			others = append(others, o)
+		default:
+			if o.shadows, err = shadowsOf(ctx, o); err == nil {
+				err = r.checkFullText(ctx, o)
+			}
+			if err != nil {
+				return err
+			}
+			virtual = append(virtual, o)
+		}
+	}
+	r.objects = append(slices.DeleteFunc(others, func(o object) bool {
+		return o.kind == "table" && slices.ContainsFunc(virtual, func(v object) bool { return v.owns(o.name) })
+	}), virtual...)
+	return nil
 }
 
 // Close closes the file.
@@ -101,8 +103,8 @@ func (r *Replay) Creates(name string) bool {
 	return slices.ContainsFunc(r.objects, func(o object) bool { return sqltext.SameName(o.name, name) })
 }
 
-// HasRows reports whether there is such a table, with any.
-func (r *Replay) HasRows(ctx context.Context, table string) bool {
+// hasRows reports whether there is such a table, with any.
+func (r *Replay) hasRows(ctx context.Context, table string) bool {
 	return r.db.QueryRowContext(ctx, "SELECT 1 FROM "+sqltext.Quoted(table)).Scan(new(int)) == nil
 }
 
@@ -130,13 +132,13 @@ func (r *Replay) Run(ctx context.Context, run func(sql string) error) error {
 		}
 		if o.indexesAnother() {
 			last = append(last, fmt.Sprintf("INSERT INTO %s (%[1]s) VALUES ('rebuild')", sqltext.Quoted(o.name)))
-		} else if o.kind == "table" || o.hasShadows {
+		} else if o.kind == "table" || len(o.shadows) > 0 {
 			if err := r.copyRows(ctx, o, run); err != nil {
 				return fmt.Errorf("the rows of %s: %w", o.name, err)
 			}
 		}
 	}
-	if r.HasRows(ctx, "sqlite_sequence") {
+	if r.hasRows(ctx, "sqlite_sequence") {
 		var name, counter string
 		if err := r.each(ctx, "SELECT quote(name), quote(max(seq)) FROM sqlite_sequence GROUP BY name", []any{&name, &counter}, func() error {
 			last = append(last, "DELETE FROM sqlite_sequence WHERE name = "+name,
@@ -146,7 +148,7 @@ func (r *Replay) Run(ctx context.Context, run func(sql string) error) error {
 			return err
 		}
 	}
-	if r.HasRows(ctx, "sqlite_stat1") {
+	if r.hasRows(ctx, "sqlite_stat1") {
 		last = append(last, "ANALYZE")
 	}
 	for _, statement := range append(later, last...) {
@@ -154,12 +156,12 @@ func (r *Replay) Run(ctx context.Context, run func(sql string) error) error {
 			return err
 		}
 	}
-	return ctx.Err() // or HasRows may have been wrong
+	return ctx.Err() // or hasRows may have been wrong
 }
 
 // copySettings is for those of an FTS5 table, such as its rank.
 func (r *Replay) copySettings(ctx context.Context, o object, run func(sql string) error) error {
-	if !r.isFTS5(ctx, o) {
+	if !o.isFTS5() {
 		return nil
 	}
 	var key, value string
@@ -193,7 +195,7 @@ func (r *Replay) copyRows(ctx context.Context, o object, run func(sql string) er
 		for _, value := range values {
 			rows = append(appendLiteral(rows, value), ',')
 		}
-		if rows[len(rows)-1] = ')'; len(rows) < batchSize {
+		if rows[len(rows)-1] = ')'; len(rows) < BatchSize {
 			return nil
 		}
 		return flush()

@@ -94,12 +94,29 @@ func isSelfContained(sql string) bool {
 	return true
 }
 
-// isContentless goes by the option content, which FTS5 takes by any of its prefixes.
 func (o Object) isContentless() bool {
-	return o.isFullText() && slices.ContainsFunc(sqltext.Items(o.SQL), func(argument sqltext.Span) bool {
-		w := sqltext.Words(argument.Of(o.SQL))
-		return sqltext.HasPrefixFold("content", w.Name()) && w.TakeByte('=') && w.Name() == ""
-	})
+	content, given := ContentOf(o.SQL)
+	return o.isFullText() && given && content == ""
+}
+
+// ContentOf returns the option content of a full-text table's definition, which FTS5 takes by any of its prefixes.
+func ContentOf(sql string) (table string, given bool) {
+	return optionOf(sql, func(name string) bool { return sqltext.HasPrefixFold("content", name) })
+}
+
+// ContentRowIDOf returns its option content_rowid, or "".
+func ContentRowIDOf(sql string) string {
+	column, _ := optionOf(sql, func(name string) bool { return sqltext.HasPrefixFold(name, "content_") })
+	return column
+}
+
+func optionOf(sql string, is func(name string) bool) (value string, given bool) {
+	for _, argument := range sqltext.Items(sql) {
+		if w := sqltext.Words(argument.Of(sql)); is(w.Name()) && w.TakeByte('=') {
+			return w.Name(), true
+		}
+	}
+	return "", false
 }
 
 func (o Object) mentions(name string) bool {

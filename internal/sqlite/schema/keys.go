@@ -125,7 +125,7 @@ func (c DB) MaySetOffAction(sql string) (bool, error) {
 	// It cannot run with foreign keys, since some parent is missing just now.
 	keys, err := c.wholeKeys()
 	for _, k := range keys {
-		if err == nil && k.acts() && (without.calls > 0 || mentionsName(sql, k.parent())) {
+		if err == nil && k.acts() && (without.calls > 0 || Object{SQL: sql}.mentions(k.parent())) {
 			var used bool
 			if used, err = c.isUsed(k.child, k.parts[0]); used {
 				return false, UnaskedAction(k.String())
@@ -133,15 +133,6 @@ func (c DB) MaySetOffAction(sql string) (bool, error) {
 		}
 	}
 	return false, err
-}
-
-func mentionsName(sql, name string) bool {
-	for w := sqltext.Words(sql); len(w) > 0; {
-		if sqltext.SameName(w.Name(), name) {
-			return true
-		}
-	}
-	return false
 }
 
 // Violations are the rows that lack their parent.
