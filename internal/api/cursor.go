@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
@@ -42,6 +43,11 @@ func (s *Server) streamCursor(w, last http.ResponseWriter, r *http.Request, gran
 	entries := admission.ReadEntries(r.Context(), body, s.fetchSpooled).While(s.controller.Standing(grant))
 	defer entries.Close()
 	w.Header()["Content-Type"] = contentTypeJSON
+	// HTTP/1.0, in which nginx asks by default, has no chunks. Without a length any end would be taken for that of the
+	// rows, since some clients do not miss the end of a step.
+	if size, known := hrana.ExpandedSize(body); known && !r.ProtoAtLeast(1, 1) {
+		w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	}
 	out := bufio.NewWriterSize(&transfer{w: w}, 64<<10)
 	line := entries.Next()
 	for ; !entries.Done(); line = entries.Next() {

@@ -59,26 +59,40 @@ const (
 	abandoned
 	// It has gone on.
 	movedOn
-	// One that was to begin a transaction has failed as a whole. What the client sent behind it, without
-	// waiting, is in the next call. This mark alone is the baton of a stream that has had no other call.
-	unbegun
+	// The others give the stream an ending, whatever transaction the baton names. One of them alone is the baton
+	// of a stream that has had no other call. Release 0.1.0 takes them all for the first.
+	asUnbegun
+	asBarred
+	asLost
+	asOver
+	asMixed
+	asUntold
 )
+
+var markedEndings = [...]ending{
+	asUnbegun: unbegun, asBarred: barred, asLost: lost, asOver: over, asMixed: mixed, asUntold: untold,
+}
 
 func cutMark(baton []byte) ([]byte, mark) {
 	bare := bytes.TrimRight(baton, markSign)
-	return bare, mark(min(len(baton)-len(bare), int(unbegun)))
+	return bare, mark(min(len(baton)-len(bare), len(markedEndings)-1))
 }
 
-func addMark(baton []byte, m mark) []byte {
-	bare, had := cutMark(baton)
-	if baton == nil || had >= m {
-		return baton
-	}
+func withMark(baton []byte, m mark) []byte {
+	bare, _ := cutMark(baton)
 	return append(slices.Clip(bare), strings.Repeat(markSign, int(m))...)
 }
 
-// MarkGap returns the baton to go on with after a call that was refused as a whole.
-func MarkGap(baton []byte) []byte { return addMark(baton, gap) }
+// MarkGap returns the baton to go on with after a call that may have been lost.
+func MarkGap(baton []byte) []byte {
+	if _, had := cutMark(baton); baton == nil || had > gap {
+		return baton
+	}
+	if s := peekBaton(baton); s.step.txn != 0 && s.step.commitRow == 0 {
+		return withMark(baton, asLost) // one on a snapshot outlives a gap, but that call may have ended it
+	}
+	return withMark(baton, gap)
+}
 
 // InTransaction reports whether a baton's holder takes itself to be in a transaction, which may have
 // ended. It does not check the baton.
@@ -87,10 +101,10 @@ func InTransaction(baton []byte) bool {
 	return s.inTransaction()
 }
 
-// TransactionGoesOn reports whether the call that gave this baton left its transaction open and whole.
-func TransactionGoesOn(baton []byte) bool {
+// AwaitsEnd reports whether a transaction's COMMIT, which gave this baton, has failed or is in doubt.
+func AwaitsEnd(baton []byte) bool {
 	s := peekBaton(baton)
-	return s.step.txn != 0 && s.mark == unmarked
+	return s.inTransaction() && (s.step.txn != 0 || s.ended == undone || s.ended == committed)
 }
 
 type batonCodec struct {
@@ -179,7 +193,7 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 	if baton == nil {
 		return nil
 	}
-	if baton, s.mark = cutMark(baton); len(baton) == 0 && s.mark == unbegun {
+	if baton, s.mark = cutMark(baton); len(baton) == 0 && s.mark > movedOn {
 		return nil
 	}
 	b, err := batonEncoding.AppendDecode(nil, baton)
@@ -224,7 +238,7 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 		}
 		b = b[size:]
 	}
-	if !valid || flags&^knownFlags != 0 {
+	if !valid || s.ended >= endings || flags&^knownFlags != 0 {
 		return errBaton
 	}
 	return nil

@@ -47,6 +47,9 @@ type Call struct {
 	// Ticket, unless it is zero, names this attempt at the call, so that its outcome can be found out.
 	Ticket receipts.Ticket
 	Origin Origin
+	// OldNodes says that a node of release 0.1.0 may get the stream's next call. It does not travel between nodes.
+	OldNodes bool
+	barred   bool // see [Bar]
 }
 
 // An Origin is the node that has sent an attempt at a call here, which may be this one, and its number for that.

@@ -33,6 +33,10 @@ const cursorMark = `,"cursor":true}`
 // MarkCursor says so of a body.
 func MarkCursor(body []byte) []byte { return append(body[:len(body)-1], cursorMark...) }
 
+func (c *Call) marked(mark string) bool {
+	return c.Kind == Socket && bytes.HasSuffix(c.Body, []byte(mark))
+}
+
 // A scratchSource is a head or a snapshot.
 type scratchSource interface {
 	Scratch(pages.Room) *pages.Scratch
@@ -44,7 +48,7 @@ func (m *Manager) OpenSpooled(id string) (io.ReadCloser, int64, error) { return 
 // maySpool needs the cluster's version, since the node that has the client must know what to do.
 func (x *executor) maySpool() bool {
 	c := x.call
-	return (c.Kind == Cursor || c.Kind == Socket && bytes.HasSuffix(c.Body, []byte(cursorMark))) && x.m.options.MayStage()
+	return (c.Kind == Cursor || c.marked(cursorMark)) && x.m.options.MayStage()
 }
 
 // rowOrRest writes the current row. If it spools that, it goes on to the last, and says so.
@@ -67,6 +71,7 @@ func (x *executor) spoolRest(s *sqlite.Stmt, width int) error {
 		return x.spoolFailed(err)
 	}
 	x.spooled = append(x.spooled, file)
+	before := x.spooledBytes
 	if err = x.rowsTo(file, s, width); err == nil {
 		err = x.spoolFailed(file.Flush())
 	}
@@ -75,7 +80,7 @@ func (x *executor) spoolRest(s *sqlite.Stmt, width int) error {
 		file.Close()
 		return err
 	}
-	x.out.Spooled(hrana.Spooled{ID: file.ID, Node: o.Node})
+	x.out.Spooled(hrana.Spooled{ID: file.ID, Node: o.Node, Size: x.spooledBytes - before})
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -75,10 +76,20 @@ type executor struct {
 	started     time.Duration // if it has a transaction, is of Kind Socket, or may be starved
 	workedFrom  time.Duration // the same by its thread's clock, if it may be starved, or a little less
 	ranSQL      bool
-	lone        *hrana.Stmt // the call's only statement or script, if it closes its stream too
-	offClock    bool        // a request may have been dealt with, and SQLite not looked at the clock
-	commits     uint64      // of conn, when the call began
-	emptyCommit step        // of txn, once it has committed with nothing written; zero when recorded
+	offClock    bool   // a request may have been dealt with, and SQLite not looked at the clock
+	commits     uint64 // of conn, when the call began
+	emptyCommit step   // of txn, once it has ended with nothing written; zero when recorded
+	vain        Intent // see foresee
+	refusedOne  bool   // a statement of this call has met the stream's ending, or caused it
+	storedRead  int    // see [Intent]
+
+	// Of the request that is running.
+	at            position
+	steps         int
+	wasOpen       bool   // the client was in a transaction before it
+	began         bool   // it has begun one
+	partly        bool   // it had committed something when its latest statement began
+	commitsBefore uint64 // of conn, and Flotilla's own since
 
 	// Also set by run, for its caller.
 	onlyRead         bool // all of it succeeded, and no run of it could have written
@@ -136,11 +147,9 @@ func (x *executor) load(j *job) error {
 		return errKeyOnStream
 	}
 	err := x.batons.decode(&x.stream, x.pipeline.Baton, j.Group)
-	x.stream.onSocket = j.Kind == Socket
-	if err == nil && x.stream.followsRefusedBegin(&x.pipeline) {
-		return errUnbegun
-	}
-	x.stream.movesOn(&x.pipeline)
+	x.stream.carry(x.call)
+	x.stream.takeMark(&x.pipeline)
+	j.OldNodes = x.m.options.OldNodes()
 	return err
 }
 
@@ -162,7 +171,7 @@ func (x *executor) repay() {
 
 // reset lets go of the call.
 func (x *executor) reset() {
-	x.call, x.bill, x.conn, x.lone = nil, nil, nil, nil
+	x.call, x.bill, x.conn = nil, nil, nil
 	x.pipeline.Release()
 	x.repay()
 	x.stream.reset()
@@ -193,9 +202,7 @@ func (x *executor) run(t *tenant, j *job, conn *sqlite.Conn, c conditions) (_ []
 	if x.phase != closed {
 		baton = x.batons.encode(&x.stream, x.call.Group)
 		if x.stream.mark == abandoned && x.stream.ended != notEnded {
-			baton = addMark(baton, abandoned)
-		} else if x.refusedBegin() {
-			baton = addMark(baton, unbegun)
+			baton = withMark(baton, abandoned)
 		}
 	}
 	response := x.out.Finish(baton)
@@ -215,6 +222,7 @@ func (x *executor) runRequests(t *tenant, j *job) (txn *transaction, ended error
 	x.show(t, j)
 	defer func() { ended = x.hide(txn) }()
 	for i := 0; i < len(x.pipeline.Requests) && x.halt == nil; i++ {
+		x.at = position{request: i + 1}
 		x.request(&x.pipeline.Requests[i])
 	}
 	x.onlyRead = x.onlyRead && x.conn.Commits() == x.commits
@@ -227,8 +235,8 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
 	x.onlyRead, x.commitUnrecorded, x.stuck = true, false, false
 	x.bill.RowsWritten, x.bill.RowsReturned = 0, 0
-	x.offClock, x.mask = false, x.call.maskErrors(&x.pipeline)
-	x.lone = loneBeforeClose(&x.pipeline)
+	x.offClock, x.mask = false, x.call.maskErrors(&x.stream, &x.pipeline)
+	x.vain, x.refusedOne, x.storedRead = x.foresee(), false, 0
 	if c.txn == nil && x.stream.step.txn != 0 {
 		x.stream.ended = cmp.Or(c.ended, lost)
 	}
@@ -244,7 +252,6 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	}
 	x.out.Reset(x.buffer, x.call.Kind == Cursor)
 	conn.Enter(x.stream.session)
-	conn.SetElsewhere(x)
 	conn.StartClock(x.m.options.MaxCallTime)
 	conn.SetImpatient(c.canDivert)
 	x.setAccess()
@@ -279,6 +286,8 @@ func (x *executor) endTransaction(verb sqlite.Verb, err error) {
 		x.recordCommit(s)
 	case verb != sqlite.Rollback:
 		x.emptyCommit = s
+	case !x.call.OldNodes && x.stream.intent(&x.pipeline).wraps:
+		x.emptyCommit = s.givenUp()
 	}
 }
 
@@ -296,11 +305,12 @@ func (x *executor) recordEmptyCommit() error {
 // recordCommit leaves the record to the caller if it can hold the call's response. Otherwise it
 // cannot wait, since the call may go on to leave another transaction open.
 func (x *executor) recordCommit(s step) {
-	if x.commitUnrecorded = x.pipeline.Closes(); x.commitUnrecorded {
+	if x.commitUnrecorded = x.pipeline.Closes() && s == x.stream.step; x.commitUnrecorded {
 		return
 	}
-	session := x.conn.Leave()
+	session, before := x.conn.Leave(), x.conn.Commits()
 	x.halt = x.keys.recordCommit(s, nil, nil)
+	x.commitsBefore += x.conn.Commits() - before
 	x.conn.Enter(session)
 	x.conn.StartClock(max(1, x.m.options.MaxCallTime-(x.m.now()-x.started)))
 	x.setAccess()
@@ -323,7 +333,7 @@ func (x *executor) setAccess() {
 // autocommit is false for a transaction that has ended unasked, so that clients know to end it too.
 // But not for one that is abandoned: the next statement will run in autocommit mode.
 func (x *executor) autocommit() bool {
-	return x.conn.Autocommit() && (x.stream.ended == notEnded || x.stream.mark == abandoned)
+	return x.conn.Autocommit() && (!x.stream.ended.believed() || x.stream.mark == abandoned)
 }
 
 // defers reports whether a request is left for the next call.
@@ -351,14 +361,26 @@ func (x *executor) describeError(err error) (code, message string) {
 	return code, message
 }
 
-func (x *executor) fail(err error) {
+func (x *executor) fail(err error) { x.failWith(x.out.Fail, err) }
+
+// failWith says so if the request has committed anything, or its client would send all of it again.
+func (x *executor) failWith(write func(code, message string), err error) {
 	x.onlyRead, x.offClock = false, true
-	if x.out.Fail(x.describeError(err)); x.conn.NotUndone(err) {
+	code, message := x.describeError(err)
+	// Most libraries show only the message. Who builds a batch step by step sees each one's result.
+	if x.partly && message != code && (x.steps == 0 || x.stream.client != AnyClient) {
+		message += "; the statements before it have committed"
+	}
+	if write(code, message); x.partly || x.conn.NotUndone(err) {
 		x.out.NotUndone()
 	}
 }
 
 func (x *executor) request(r *hrana.Request) {
+	x.steps, x.began, x.partly, x.commitsBefore = x.stream.ownSteps(r), false, false, x.conn.Commits()
+	was := x.stream.ended
+	x.refusedOne = x.refusedOne && !x.stream.onSocket // whose client has sent each request by itself
+	x.wasOpen = !x.autocommit() && was != committed
 	switch {
 	case x.phase == closed:
 		x.fail(errStreamClosed)
@@ -367,7 +389,14 @@ func (x *executor) request(r *hrana.Request) {
 		x.fail(errDeferred)
 		return
 	}
-	var err error
+	err := x.refuseInVain(r)
+	if err != nil {
+		x.onlyRead = false
+		code, message := x.describeError(err)
+		x.stream.failRequest(&x.out, r, code, message)
+		x.requestFailed(r, was)
+		return
+	}
 	switch r.Type {
 	case hrana.Execute:
 		x.out.Begin(hrana.Execute)
@@ -375,7 +404,9 @@ func (x *executor) request(r *hrana.Request) {
 		x.out.End()
 		return
 	case hrana.Batch:
-		x.batch(r.Steps)
+		if x.batch(r.Steps); slices.Contains(x.outcomes, hrana.Failed) {
+			x.requestFailed(r, was)
+		}
 		return
 	case hrana.GetAutocommit:
 		x.out.Autocommit(x.autocommit())
@@ -385,7 +416,9 @@ func (x *executor) request(r *hrana.Request) {
 			return
 		}
 	case hrana.Sequence:
-		err = x.sequence(&r.Stmt)
+		if err = x.sequence(&r.Stmt); err != nil {
+			x.requestFailed(r, was)
+		}
 	case hrana.StoreSQL:
 		err = x.stream.store(r.Stmt.SQLID, r.Stmt.SQL)
 	case hrana.CloseSQL:
@@ -406,8 +439,12 @@ func (x *executor) batch(steps []hrana.Step) {
 	outcomes, inTxn, ended := x.outcomes[:0], !x.autocommit(), x.stream.ended
 	for i := 0; i < len(steps) && x.halt == nil; i++ {
 		inTxn = inTxn && !x.autocommit() // only the last step counts: a RELEASE may have committed
-		if steps[i].Cond.Holds(outcomes, x.autocommit()) {
-			outcomes = append(outcomes, x.step(&steps[i].Stmt))
+		if x.at.step = i + 1; steps[i].Cond.Holds(outcomes, x.autocommit()) {
+			before := x.stream.ended
+			x.partly = x.conn.Commits() != x.commitsBefore
+			if outcomes = append(outcomes, x.step(&steps[i].Stmt)); i >= x.steps {
+				x.stream.ended = before // the application has not gone on
+			}
 		} else {
 			outcomes = append(outcomes, hrana.Skipped)
 			x.out.SkipStmt()
@@ -416,7 +453,7 @@ func (x *executor) batch(steps []hrana.Step) {
 			}
 		}
 	}
-	if inTxn && x.autocommit() && x.rolledBackUnasked(steps, outcomes) {
+	if inTxn && !x.began && x.autocommit() && x.rolledBackUnasked(steps, outcomes) {
 		x.stream.ended = cmp.Or(ended, failed)
 	}
 	x.outcomes = outcomes
@@ -425,10 +462,7 @@ func (x *executor) batch(steps []hrana.Step) {
 
 func (x *executor) step(stmt *hrana.Stmt) hrana.Outcome {
 	if err := x.statement(stmt); err != nil {
-		x.onlyRead, x.offClock = false, true
-		if x.out.FailStmt(x.describeError(err)); x.conn.NotUndone(err) {
-			x.out.NotUndone()
-		}
+		x.failWith(x.out.FailStmt, err)
 		return hrana.Failed
 	}
 	return hrana.Succeeded

@@ -136,7 +136,7 @@ func TestForeignKeyFlagsDoNotLeak(t *testing.T) {
 		h.expect("SQL_MANY_STATEMENTS", "PRAGMA foreign_keys = off; SELECT 1")
 		h.expect("SQLITE_CONSTRAINT", orphan)
 		h.expect("ok", "PRAGMA defer_foreign_keys = on")
-		h.expect("ok SQLITE_CONSTRAINT ok", "BEGIN", orphan, closeStream)
+		h.expect("ok SQLITE_CONSTRAINT ok", "BEGIN", orphan, "ROLLBACK")
 	}
 }
 
@@ -146,7 +146,7 @@ func TestDeferredForeignKeysLastUntilTheStreamsNextTransactionEnds(t *testing.T)
 	h.expect("ok", "CREATE TABLE child(a REFERENCES t(a))")
 	a := h.client()
 	a.expect("ok", "PRAGMA defer_foreign_keys = on")
-	h.expect("ok SQLITE_CONSTRAINT ok", "BEGIN", orphan, closeStream)
+	h.expect("ok SQLITE_CONSTRAINT ok", "BEGIN", orphan, "ROLLBACK")
 	a.expect("1", "PRAGMA defer_foreign_keys")
 	a.expect("ok", "BEGIN")
 	a.expect("ok SQLITE_CONSTRAINT ok", orphan, "COMMIT", "ROLLBACK")

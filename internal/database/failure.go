@@ -33,7 +33,7 @@ var (
 
 	errDeferred          = &sqlite.Error{Code: CodeDeferred, Message: "send this request in the next call"}
 	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",
-		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream"}
+		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream, and start over"}
 
 	errNotUnicode = &sqlite.Error{Code: "SQLITE_MISMATCH",
 		Message: "the SQL or an argument has half of a surrogate pair, as if a string was cut inside a character"}
@@ -73,8 +73,6 @@ func shortage(err error) (Reply, bool) {
 		return notApplied(noTime), true
 	case err == errSuspended:
 		return notApplied(err.Error()), true
-	case err == errUnbegun:
-		return notApplied(Unbegun), true
 	}
 	return tokenRefusal(err)
 }
@@ -119,6 +117,12 @@ func Failure(c Call, code, message string) []byte {
 	return failFirst(c, hrana.MaxStatements, code, message)
 }
 
+// Bar is Failure for a call that begins a transaction which its client can never have.
+func Bar(c Call, code, message string) []byte {
+	c.barred = true
+	return Failure(c, code, message)
+}
+
 // briefRequests is more than stock clients send with one statement, and takes under 16 KiB to fail.
 const briefRequests = 16
 
@@ -147,36 +151,27 @@ func failFirst(c Call, requests int, code, message string) (response []byte) {
 
 func failDecoded(p *hrana.Pipeline, c *Call, requests int, code, message string) []byte {
 	message = shorten(message)
-	closes, s, m := p.Baton == nil || p.Closes(), peekBaton(p.Baton), gap
-	s.onSocket = c.Kind == Socket
-	withheld := s.followsRefusedBegin(p)
-	if s.movesOn(p) {
-		m = movedOn
+	closes, s := p.Baton == nil || p.Closes(), peekBaton(p.Baton)
+	s.carry(c)
+	had := s.takeMark(p)
+	intent := s.intent(p)
+	move := s.move(p, intent, code == hrana.CodeOutcomeUnknown)
+	var baton []byte
+	if m := s.markForRefusal(move, had, c); !p.Closes() && (len(p.Baton) > 0 || m > movedOn) {
+		baton = withMark(p.Baton, m)
 	}
-	misleads := !withheld && !s.inTransaction() && c.mayBeSentBlindly(p) && s.intent(p, Belief{}).After.open
-	asks, abandons := s.asksOutcome(p), s.abandons(p)
-	switch {
-	case abandons && s.step.txn != 0 && s.step.commitRow == 0:
-		m = movedOn // from a snapshot, of which there is nothing to ask
-	case abandons:
-		m = abandoned
-	case asks:
-		m = inDoubt
-	}
-	if asks && code == hrana.CodeNotApplied {
+	// These clients choose their next statements by the answer to get_autocommit. To others its error shows
+	// that the whole call has failed.
+	tells := move == abandons || s.client.dropsStreams() || intent.Statements == 0 && !s.onSocket && p.Baton != nil
+	if s.asksOutcome(intent) && code == hrana.CodeNotApplied {
 		code, message = hrana.CodeOutcomeUnknown,
 			"cannot tell now whether the transaction has committed; ask again: "+message
 	}
-	if c.rollsBackAnotherStream(p) {
+	if c.endsAnotherStream(&s, p) {
 		code, message = errOtherStream.Code, errOtherStream.Message
 	}
 	var out hrana.Writer
 	out.Reset(make([]byte, 0, 1024), c.Kind == Cursor)
-	if c.Kind == Cursor { // the native client cannot read the error of a whole cursor
-		out.Begin(hrana.Batch)
-		out.FailStmt(code, message)
-		out.End()
-	}
 	for i := range min(requests, len(p.Requests)) {
 		// Stored SQL dies with its stream. Clients send these requests without waiting for the
 		// answer, and take an error in one for the end of the stream, which hides the real one.
@@ -184,36 +179,15 @@ func failDecoded(p *hrana.Pipeline, c *Call, requests int, code, message string)
 		case closes && requests >= len(p.Requests) &&
 			(t == hrana.Close || t == hrana.StoreSQL || t == hrana.CloseSQL):
 			out.OK(t)
-		case t == hrana.GetAutocommit && abandons:
-			out.Autocommit(true) // or a client would leave BEGIN out of its next batch
+		case t == hrana.GetAutocommit && tells && requests >= len(p.Requests):
+			out.Autocommit(!InTransaction(baton))
 		case out.Len() > maxFailure:
 			out.Fail(code, code)
 		default:
-			out.Fail(code, message)
+			s.failRequest(&out, &p.Requests[i], code, message)
 		}
 	}
-	baton, had := cutMark(p.Baton)
-	switch {
-	case misleads:
-		return out.Finish(addMark(append([]byte{}, baton...), unbegun))
-	case closes || len(baton) == 0:
-		return out.Finish(nil)
-	}
-	return out.Finish(addMark(baton, max(m, min(had, movedOn))))
-}
-
-// asksOutcome reports whether the answer to a call tells the client how a transaction has ended
-// that may have committed.
-func (s *stream) asksOutcome(p *hrana.Pipeline) bool {
-	if s.step.commitRow == 0 {
-		return s.ended == committed
-	}
-	for verb := range s.verbs(p) {
-		if verb == sqlite.Commit || verb == sqlite.Rollback || verb == sqlite.MayEnd {
-			return true
-		}
-	}
-	return s.mark >= inDoubt
+	return out.Finish(baton)
 }
 
 // maxLoneCommit keeps OnlyCommits quick. It leaves room for a baton with some stored SQL.

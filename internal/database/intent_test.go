@@ -32,7 +32,7 @@ func TestIntentFollowsTransactions(t *testing.T) {
 		{false, []string{"EXPLAIN BEGIN", storeBegin}},
 	} {
 		call := Call{Body: body("", c.requests...)}
-		if open := call.Intent(Belief{}).After.Open(); open != c.open {
+		if open := call.Intent().Opens; open != c.open {
 			t.Errorf("%q: open is %v", c.requests, open)
 		}
 	}
@@ -57,17 +57,15 @@ func TestTheCallBehindARefusedBeginIsRefused(t *testing.T) {
 			}
 			c.refuseFrom(AnyClient, begin...)
 			marked := c.baton
-			c.expect("not_applied", insertTwo, "ROLLBACK")
-			c.expect("not_applied", "SAVEPOINT b", insertTwo, "RELEASE b")
-			c.expect("ok ok ok", "BEGIN", insertTwo, "ROLLBACK")
+			c.expect("NOT_APPLIED", insertTwo)
+			c.expect("ok", getAutocommit)
+			c.expect("NOT_APPLIED NOT_APPLIED NOT_APPLIED", "SAVEPOINT b", insertTwo, "RELEASE b")
+			c.expect("NOT_APPLIED ok 1", insertTwo, "ROLLBACK", all)
 
 			c.baton = marked
-			c.refuseFrom(AnyClient, "SAVEPOINT a") // the answer to that refusal frees the stream
-			c.expect("ok ok", "SAVEPOINT a", "RELEASE a")
-			for _, waits := range []Client{GoDriver, Native, Serverless} {
-				c.refuseFrom(waits, begin...)
-				c.expect("1", all)
-			}
+			c.expect("ok ok ok 1", "BEGIN", insertTwo, "ROLLBACK", all)
+			c.refuseFrom(Native, begin...)
+			c.expect("1", all)
 		}
 	}
 }
@@ -76,7 +74,7 @@ func TestTheCallBehindABeginOnAnOutdatedSnapshotIsRefused(t *testing.T) {
 	c := withTable(t, Options{}).client()
 	c.expect("ok 1", "BEGIN TRANSACTION READONLY", all)
 	c.expect("ok NOT_APPLIED", "COMMIT", "BEGIN")
-	c.expect("not_applied", insertTwo, "ROLLBACK")
+	c.expect("NOT_APPLIED ok", insertTwo, "ROLLBACK")
 }
 
 func TestACallThatOnlyBeginsAndClosesIsRefused(t *testing.T) {

@@ -17,13 +17,12 @@ import (
 // A keyTable is the leader's view of the table that keyrow.go describes. It lives as long as the
 // connection, and reads the table only once it is asked something.
 type keyTable struct {
-	m          *Manager
-	head       *pages.Head // needed only if conn may be in a tenant's transaction
-	conn       *sqlite.Conn
-	maxSize    int64             // of the database, as conn has it
-	spare      *sqlite.Conn      // see query
-	onSpare    bool              // until closeSpare, also outside a transaction
-	unrecorded *unrecordedPragma // needed only if conn runs tenants' writes
+	m       *Manager
+	head    *pages.Head // needed only if conn may be in a tenant's transaction
+	conn    *sqlite.Conn
+	maxSize int64        // of the database, as conn has it
+	spare   *sqlite.Conn // see query
+	onSpare bool         // until closeSpare, also outside a transaction
 
 	opened   bool // the next three are known, and spent can be used
 	exists   bool
@@ -232,7 +231,12 @@ func (k *keyTable) findCommit(s step, body []byte) (ending, []byte, error) {
 	}
 	m, result, err := k.compare(s.commitRow, s.txn, body)
 	switch {
-	case err != nil || m == otherID:
+	case err != nil:
+		return lost, nil, err
+	case m == otherID:
+		if m, _, err = k.compare(s.commitRow, s.givenUp().txn, nil); m != otherID {
+			return mixed, nil, err
+		}
 		return lost, nil, err
 	case m == noRow:
 		if found, err := k.spent.Has(spent.Of(s.txn, uint64(s.commitRow))); !found {

@@ -61,6 +61,8 @@ type Options struct {
 	// MayStage reports whether the disk may take writes that are too large for one delta, and
 	// cursors that are too large for one response (never).
 	MayStage func() bool
+	// OldNodes gives [Call.OldNodes]. Nil means never.
+	OldNodes func() bool
 	// MaxCallTime bounds the statements of one call together (30 s).
 	MaxCallTime time.Duration
 	// TransactionTimeout is how long a transaction may sit idle while a writer waits for it
@@ -118,6 +120,9 @@ func (o Options) withDefaults() Options {
 		o.crowded = machine.Crowded
 	}
 	o.largeDatabase, o.spillAfter = cmp.Or(o.largeDatabase, staged.LargeDatabase), cmp.Or(o.spillAfter, 64<<20)
+	if o.OldNodes == nil {
+		o.OldNodes = func() bool { return false }
+	}
 	if o.MayStage == nil {
 		o.MayStage = func() bool { return false }
 	}

@@ -85,7 +85,7 @@ func (j *job) recordsKey() bool { return j.Key != "" && !j.ReadOnly }
 
 // failure is the response to a call that ran, and failed as a whole.
 func (j *job) failure(e *sqlite.Error) []byte {
-	if j.ended == committed {
+	if j.ended == committed && !j.Intent().Begins() {
 		return Failure(j.Call, errCommitted.Code, errCommitted.Message)
 	}
 	return Failure(j.Call, e.Code, e.Message)

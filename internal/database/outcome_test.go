@@ -179,7 +179,7 @@ func TestTheCallThatCommittedAndClosedGetsItsResultAgain(t *testing.T) {
 }
 
 func TestACommitWithAnUnknownOutcomeIsSettledByTheNextLeader(t *testing.T) {
-	for applied, want := range map[bool]string{true: "ok 1,2", false: "NOT_APPLIED NOT_APPLIED"} {
+	for applied, want := range map[bool]string{true: "ok 1,2", false: "NOT_APPLIED 1"} {
 		h := withTable(t, Options{})
 		a := h.begin()
 		h.set(func() { h.paused = true })
@@ -357,8 +357,8 @@ func TestAnErrorSaysIfItsStatementCommittedAnything(t *testing.T) {
 	}
 	h.expect("1,2,3", all)
 
-	const steps = `{"steps":[{"stmt":{"sql":"INSERT INTO v VALUES (abs(random()))"}},` +
-		`{"stmt":{"sql":"INSERT INTO v VALUES (9)"}}]}`
+	const steps = `{"steps":[{"stmt":{"sql":"INSERT INTO v VALUES (9)"}},` +
+		`{"stmt":{"sql":"INSERT INTO v VALUES (abs(random()))"}}]}`
 	for kind, bodies := range map[Kind][][]byte{
 		Cursor: {[]byte(`{"batch":` + steps + `}`)},
 		PipelineV3: {
@@ -439,7 +439,7 @@ func TestAStreamGoesOnAfterARollbackInDoubt(t *testing.T) {
 		if r := fail("BEGIN"); r.Answers[0].Err.Code != hrana.CodeNotApplied {
 			t.Errorf("the next BEGIN got %+v", r.Answers)
 		}
-		c.expect("SQLITE_ERROR", "COMMIT")
+		c.expect("NOT_APPLIED", "COMMIT")
 		c.expect("ok ok ok", "BEGIN", "INSERT INTO t VALUES (3)", "COMMIT")
 		h.expect(rows+",3", all)
 	}

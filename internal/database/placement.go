@@ -50,7 +50,7 @@ func (x *executor) seemsToBegin() (open bool) {
 
 // onlyBegan reports whether the call has a BEGIN, and nothing else that looks at the database.
 func (x *executor) onlyBegan() bool {
-	i := x.stream.intent(&x.pipeline, Belief{})
+	i := x.stream.intent(&x.pipeline)
 	return i.Statements == 1 && i.Begins() && !slices.ContainsFunc(x.pipeline.Requests, func(r hrana.Request) bool {
 		return r.Type == hrana.Describe || r.Type == hrana.CloseSQL // after which an id may mean another text
 	})

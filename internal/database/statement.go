@@ -17,19 +17,26 @@ const maxKeptMemo = 8 << 10
 // statement runs one statement, and writes its result unless it fails.
 func (x *executor) statement(stmt *hrana.Stmt) error {
 	sql, err := x.stream.text(stmt)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case x.stream.ended != notEnded:
-		if err = x.stream.recover(x.stream.loneVerb(stmt)); err == nil {
-			x.out.BeginStmt(nil)
-			x.out.EndStmt(0, x.conn.LastInsertRowID())
-		}
-		return err
-	case x.beginsInVain(stmt):
-		return ErrBeginsInVain
 	}
-	err = x.mayAnswer()
+	if x.stream.ended != notEnded {
+		if run, err := x.admit(x.stream.loneVerb(stmt), nil); !run {
+			if err == nil {
+				x.out.BeginStmt(nil)
+				x.out.EndStmt(0, x.conn.LastInsertRowID())
+			}
+			return err
+		}
+	}
+	if err = x.execute(sql, stmt); err != nil {
+		x.statementFailed(x.stream.verb(stmt), err)
+	}
+	return err
+}
+
+func (x *executor) execute(sql []byte, stmt *hrana.Stmt) error {
+	err := x.mayAnswer()
 	if err == errResultTooLarge && !x.conn.Autocommit() && x.stream.verb(stmt) == sqlite.Rollback {
 		err = nil // it is how a batch that has failed ends its transaction
 	}
@@ -44,6 +51,11 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 	s, err := x.conn.Prepare(sql)
 	if err != nil {
 		return x.settle(sqlite.Other, inTxn, err)
+	}
+	if x.writesInVain(s) {
+		s.Release()
+		x.giveUp(undone)
+		return ErrBeginsInVain
 	}
 	x.note(s)
 	err = x.query(s, stmt)
@@ -109,15 +121,13 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 		return err
 	}
 	x.offClock = true
-	if x.beginsInVain(stmt) && isOneStatement(sql) {
-		return ErrBeginsInVain
-	}
 	x.beginStatement(sql)
 	for script := sqlite.NewScript(sql); err == nil && script.More(); {
-		if x.stream.ended != notEnded {
-			if err := x.stream.recover(script.Verb()); err != nil {
-				return err
-			}
+		verb := script.Verb()
+		x.partly = x.conn.Commits() != x.commitsBefore
+		if run, err := x.admit(verb, sql); err != nil {
+			return err
+		} else if !run {
 			script.Skip()
 			continue
 		}
@@ -127,7 +137,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 		if err := x.recordEmptyCommit(); err != nil {
 			return err
 		}
-		verb, inTxn := script.Verb(), !x.conn.Autocommit()
+		inTxn := !x.conn.Autocommit()
 		var s *sqlite.Stmt
 		if s, err = x.conn.PrepareNext(&script); err == nil {
 			x.note(s)
@@ -136,7 +146,9 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 				x.bill.RowsWritten += s.TotalChanges() - before
 			}
 		}
-		err = x.settle(verb, inTxn, err)
+		if err = x.settle(verb, inTxn, err); err != nil {
+			x.statementFailed(verb, err)
+		}
 	}
 	return err
 }
@@ -175,6 +187,7 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 		x.halt = errNeedsWriter
 	}
 	ended := wasInTxn && x.conn.Autocommit()
+	x.began = x.began || !wasInTxn && !x.conn.Autocommit()
 	wasReadOnly := x.readOnlyTxn
 	x.follow(verb, wasInTxn, ended, err)
 	if ended && err != nil {
@@ -191,6 +204,15 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 	}
 	if err == nil {
 		return x.halt
+	}
+	return err
+}
+
+// settleAside is settle for the error of a look at the database, which is no statement of the transaction.
+func (x *executor) settleAside(wasInTxn bool, err error) error {
+	before := x.phase
+	if err = x.settle(sqlite.Other, wasInTxn, err); x.phase == underWay {
+		x.phase = before
 	}
 	return err
 }
@@ -377,11 +399,7 @@ func (x *executor) describe(stmt *hrana.Stmt) error {
 	inTxn := !x.conn.Autocommit()
 	s, err := x.conn.Inspect(sql)
 	if err != nil {
-		before := x.phase
-		if err = x.settle(sqlite.Other, inTxn, err); x.phase == underWay {
-			x.phase = before // to describe a statement is not to run it
-		}
-		return err
+		return x.settleAside(inTxn, err)
 	}
 	defer s.Release()
 	cols, err := x.columns(s)

@@ -86,6 +86,7 @@ type twin struct {
 	*client
 	conn    *stock.SQLiteConn
 	aborted bool // an error has ended its transaction, and it has not yet sent ROLLBACK
+	over    bool // it has sent COMMIT since
 	failed  bool // one of its statements has
 }
 
@@ -113,6 +114,10 @@ func compareWithStock(t *testing.T, seed uint64) {
 		call := drawCall(rng, mayWrite)
 		if keyed := rng.IntN(10) == 0; keyed && writer != w {
 			w = newTwin(h, path)
+			if mayWrite { // nothing may be left to a stream that closes
+				call = append(call, "ROLLBACK")
+			}
+			call = append(call, "SELECT 1")
 			w.call.Key, call = fmt.Sprint(n), append(call, closeStream)
 		}
 		if writer == nil && rng.IntN(30) == 0 {
@@ -187,21 +192,33 @@ func (w *twin) askStock(call []string) string {
 		w.query("PRAGMA defer_foreign_keys = " + deferred)
 	}
 	var answers []string
-	for _, sql := range call {
-		answer := "ok"
+	refused := false
+	for i, sql := range call {
+		if sql == "PRAGMA foreign_keys = 0" && !w.conn.AutoCommit() {
+			call[i] = "PRAGMA foreign_keys = 1" // which does as little, and does not arm the guard of refills
+		}
+		answer, verb := "ok", strings.Fields(sql)[0]
 		switch {
 		case sql == closeStream:
 			w.query("ROLLBACK")
-		case w.aborted:
-			if w.aborted = sql != "ROLLBACK"; w.aborted {
-				answer = errTransactionFailed.Message
-			}
+		case sql == "ROLLBACK" && (w.aborted || w.over):
+			w.aborted, w.over, refused = false, false, false
+		case w.aborted && verb != "BEGIN":
+			w.over = sql == "COMMIT" && !refused
+			answer, w.aborted, refused = errTransactionFailed.Message, !w.over, true
+		case w.over && (verb == "COMMIT" || verb == "RELEASE" || verb == "ROLLBACK"):
+			answer = errTransactionFailed.Message
 		default:
 			inTxn := !w.conn.AutoCommit()
+			w.aborted, w.over = false, false
 			var err error
 			if answer, err = w.query(sql); err != nil {
+				if (verb == "COMMIT" || verb == "RELEASE") && strings.HasPrefix(err.Error(), "FOREIGN KEY") {
+					w.query("ROLLBACK")
+				}
 				answer, w.aborted, w.failed = err.Error(), inTxn && w.conn.AutoCommit(), true
 			}
+			refused = w.aborted
 		}
 		answers = append(answers, answer)
 	}

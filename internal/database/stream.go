@@ -26,16 +26,8 @@ type step struct {
 	commitRow int64 // of the key table, where its commit goes; zero if it needs no record
 }
 
-// An ending is what became of a transaction that the client believes open. Until the client
-// acknowledges it, the statements meant for that transaction must not commit one by one.
-type ending uint8
-
-const (
-	notEnded  ending = iota
-	lost             // with its connection
-	failed           // SQLite rolled it back after an error
-	committed        // by a call whose answer did not arrive
-)
+// givenUp is what takes the place of the transaction's commit, if the call that rolls it back goes on to commit another.
+func (s step) givenUp() step { return step{txn: ^s.txn, commitRow: s.commitRow} }
 
 // A stream is all the state of a Hrana stream, but for its open transaction.
 type stream struct {
@@ -43,10 +35,13 @@ type stream struct {
 	step        step
 	home        string // the node that has its transaction, if that is on a snapshot
 	mark        mark
+	left        uint64 // the transaction that takeMark has forgotten
 	ended       ending
 	stored      []storedSQL // the texts point into the call
 	storedBytes int
 	onSocket    bool
+	client      Client
+	onCursor    bool
 	// needsSnapshot says that its transaction is read-only, and has had no statement. Until the first
 	// gives it a snapshot it has seen nothing, and so lives in the baton alone.
 	needsSnapshot bool
@@ -58,6 +53,7 @@ type storedSQL struct {
 	text []byte
 	verb sqlite.Verb // found once, since a call can name the text 200,000 times
 	lone sqlite.Verb // likewise: see loneVerb
+	head []byte      // likewise
 }
 
 func (s *stream) reset() {
@@ -65,19 +61,36 @@ func (s *stream) reset() {
 	*s = stream{stored: s.stored[:0]}
 }
 
-func (s *stream) inTransaction() bool {
-	return s.mark < abandoned && (s.step.txn != 0 || s.ended != notEnded)
+// carry notes what has brought the stream's call.
+func (s *stream) carry(c *Call) {
+	s.onSocket, s.client = c.Kind == Socket, c.client()
+	s.onCursor = c.Kind == Cursor
 }
 
-// movesOn forgets a transaction that the client has tried to roll back, unless the call asks about it.
-// Some clients keep their stream, and send no second ROLLBACK. None of what follows belongs to it.
-func (s *stream) movesOn(p *hrana.Pipeline) bool {
-	if s.mark < abandoned || s.mark == abandoned && s.beginsByEnding(p) {
-		return false
+// inTransaction reports whether the client must take itself to be in one.
+func (s *stream) inTransaction() bool {
+	if s.mark >= abandoned {
+		return markedEndings[s.mark].believed()
 	}
-	s.step, s.ended, s.home, s.needsSnapshot, s.opening = step{}, notEnded, "", false, ""
+	return s.step.txn != 0 || s.ended.believed()
+}
+
+// meansToGoOn is inTransaction, unless the client has tried to commit.
+func (s *stream) meansToGoOn() bool {
+	return s.inTransaction() && s.mark != inDoubt && s.ended != committed
+}
+
+// takeMark forgets the baton's transaction if its mark says that the client has left that. After a ROLLBACK in doubt
+// it has, unless the call asks: some clients keep their stream, and send no second one. It returns what the mark has become.
+func (s *stream) takeMark(p *hrana.Pipeline) mark {
+	m := s.mark
+	if m < abandoned || m == abandoned && s.beginsByEnding(p) {
+		return m
+	}
+	s.left = s.step.txn
+	s.step, s.ended, s.home, s.needsSnapshot, s.opening = step{}, markedEndings[m], "", false, ""
 	s.mark = unmarked // or it would free the next transaction too
-	return true
+	return max(m, movedOn)
 }
 
 // beginsByEnding reports whether a call's first statement, if it has any, makes sense only in a
@@ -109,23 +122,6 @@ func (s *stream) followStore(r *hrana.Request) {
 	case hrana.CloseSQL:
 		s.forget(r.Stmt.SQLID)
 	}
-}
-
-// recover is what a statement does in a transaction that has ended.
-func (s *stream) recover(verb sqlite.Verb) error {
-	was := s.ended
-	if verb == sqlite.Rollback || verb == sqlite.Commit && was == committed {
-		s.ended, s.mark = notEnded, unmarked
-	}
-	switch {
-	case was == committed && verb != sqlite.Commit:
-		return errCommitted
-	case s.ended == notEnded:
-		return nil
-	case was == lost:
-		return errTransactionLost
-	}
-	return errTransactionFailed
 }
 
 func (s *stream) find(id int32) int {
@@ -197,7 +193,7 @@ func (s *stream) store(id int32, text []byte) error {
 		return errNotUnicode
 	}
 	verb, lone := sqlite.VerbsOf(text)
-	s.stored = append(s.stored, storedSQL{id, text, verb, lone})
+	s.stored = append(s.stored, storedSQL{id, text, verb, lone, headOf(text)})
 	s.storedBytes += len(text)
 	return nil
 }

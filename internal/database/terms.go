@@ -7,7 +7,7 @@ package database
 // recordsTermsFirst reports whether a call must wait for that, and come again.
 func (t *tenant) recordsTermsFirst(x *executor, j *job) bool {
 	record, leadership := t.m.options.RecordTerms, t.leadership
-	if record == nil || j.ended != lost || j.termsOf == leadership || !x.stream.asksOutcome(&x.pipeline) {
+	if record == nil || j.ended != lost || j.termsOf == leadership || !x.stream.asksOutcome(x.stream.intent(&x.pipeline)) {
 		return false
 	}
 	go func() {

@@ -117,6 +117,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		t.answer(j, notApplied("the transaction has gone on"))
 		return
 	}
+	if t.txn != nil && t.txn.step.txn == x.stream.left {
+		t.disconnect()
+	}
 	j.recorded = s.commitRow != 0 // it gets the transaction's next step, or its fate
 	// A transaction on a snapshot needs no majority, but only the present leader knows that the token has
 	// not been revoked, nor the database deleted.

@@ -58,20 +58,56 @@ func (c *Call) hangsUpLate(s step, open *transaction) bool {
 // gives them an infinite number: see journal/decisions/unreadable-results.md.
 func (c Client) readsInfinity() bool { return c != GoDriver && c != Native }
 
-// mayBeSentBlindly reports whether the client may have sent more on the call's stream without waiting
-// for its answer. The named ones wait, and go on without a ROLLBACK when their BEGIN is refused. A socket
-// can tell by itself.
-func (c *Call) mayBeSentBlindly(p *hrana.Pipeline) bool {
-	return c.Kind != Socket && !p.Closes() && c.client() == AnyClient
+// awaitsBegin reports whether the client sends nothing behind a BEGIN before the application has its answer.
+func (c Client) awaitsBegin() bool { return c == Native }
+
+// dropsStreams reports whether the client may go on with a new stream whenever it is in no transaction.
+func (c Client) dropsStreams() bool { return c == Native || c == Serverless }
+
+// closesUnseen reports whether a call may be all that its stream gets. The Go driver's pool closes one in a
+// later call. Its Begin, which keeps the stream, sends exactly this text.
+func (c Client) closesUnseen(p *hrana.Pipeline) bool {
+	return c == GoDriver && p.Baton == nil && (len(p.Requests) != 1 || string(p.Requests[0].Stmt.SQL) != "BEGIN")
+}
+
+// missesErrorsOf reports whether the client would commit after a step of the request has failed. The Go driver
+// cuts a large text into batches without conditions, and reads the errors of only the first, after its COMMIT.
+func (c Client) missesErrorsOf(r *hrana.Request) bool {
+	return c == GoDriver && !slices.ContainsFunc(r.Steps, func(s hrana.Step) bool { return len(s.Cond) > 0 })
+}
+
+// ownSteps leaves out the step with which the serverless client asks a cursor whether a transaction is open.
+func (s *stream) ownSteps(r *hrana.Request) int {
+	if s.client == Serverless && s.onCursor && len(r.Steps) > 1 {
+		return len(r.Steps) - 1
+	}
+	return len(r.Steps)
+}
+
+// failRequest answers a request that has not run. The native client cannot read the error of a whole cursor, and
+// after that of a whole batch it does not read whether a transaction is open.
+func (s *stream) failRequest(out *hrana.Writer, r *hrana.Request, code, message string) {
+	inStep := s.onCursor || s.client == Native && len(r.Steps) > 0
+	if inStep {
+		out.Begin(hrana.Batch)
+		out.FailStmt(code, message)
+		for range len(r.Steps) - 1 {
+			out.SkipStmt()
+		}
+		out.End()
+	}
+	if !inStep || s.onCursor {
+		out.Fail(code, message)
+	}
 }
 
 var errOtherStream = &sqlite.Error{Code: hrana.CodeOutcomeUnknown,
-	Message: "cannot rollback - no transaction is active on this stream, which is new. " +
+	Message: "no transaction is active on this stream, which is new. " +
 		"If COMMIT was sent on an earlier one, that transaction may have committed"}
 
 // maskErrors returns what to say in place of any error of the call, or nil.
-func (c *Call) maskErrors(p *hrana.Pipeline) error {
-	if c.rollsBackAnotherStream(p) {
+func (c *Call) maskErrors(s *stream, p *hrana.Pipeline) error {
+	if c.endsAnotherStream(s, p) {
 		return errOtherStream
 	}
 	return nil
@@ -80,18 +116,18 @@ func (c *Call) maskErrors(p *hrana.Pipeline) error {
 // abandons reports whether a call only rolls a transaction back, and asks whether the stream is free.
 // A socket adds that question to every call, unknown to its client.
 func (s *stream) abandons(p *hrana.Pipeline) bool {
-	return (s.step.txn != 0 || s.ended != notEnded) && !s.onSocket &&
-		len(p.Requests) == 2 && p.Requests[1].Type == hrana.GetAutocommit && onlyRollsBack(p)
+	return s.stake() != noStake && !s.onSocket &&
+		len(p.Requests) == 2 && p.Requests[1].Type == hrana.GetAutocommit && s.onlyVerb(p) == sqlite.Rollback
 }
 
-// rollsBackAnotherStream reports whether the call opens a stream only to send ROLLBACK. Some clients
+// endsAnotherStream reports whether the call opens a stream only to send ROLLBACK or COMMIT. Some clients
 // do so after a COMMIT that failed or got no answer, and then throw this call's error in its place.
-func (c *Call) rollsBackAnotherStream(p *hrana.Pipeline) bool {
-	return p.Baton == nil && c.Kind != Socket && c.Key == "" && onlyRollsBack(p)
+func (c *Call) endsAnotherStream(s *stream, p *hrana.Pipeline) bool {
+	return p.Baton == nil && c.Kind != Socket && c.Key == "" && isEnd(s.onlyVerb(p))
 }
 
-func onlyRollsBack(p *hrana.Pipeline) bool {
-	found := false
+// onlyVerb returns that of a call's one statement if it is COMMIT or ROLLBACK.
+func (s *stream) onlyVerb(p *hrana.Pipeline) (found sqlite.Verb) {
 	for i := range p.Requests {
 		var sql []byte
 		switch r := &p.Requests[i]; r.Type {
@@ -100,14 +136,15 @@ func onlyRollsBack(p *hrana.Pipeline) bool {
 		case hrana.Execute, hrana.Sequence:
 			sql = r.Stmt.SQL
 		case hrana.Batch:
-			if len(r.Steps) == 1 {
+			if s.ownSteps(r) == 1 {
 				sql = r.Steps[0].Stmt.SQL
 			}
 		}
-		if found || !sqlite.OnlyRollsBack(sql) {
-			return false
+		verb := sqlite.LoneVerbOf(sql)
+		if found != sqlite.Other || !isEnd(verb) {
+			return sqlite.Other
 		}
-		found = true
+		found = verb
 	}
 	return found
 }

@@ -11,6 +11,8 @@ import (
 type Spooled struct {
 	ID   string `json:"spooled"`
 	Node string `json:"node"`
+	// Size is that of their lines, in bytes. Release 0.1.0 leaves it out.
+	Size int64 `json:"size"`
 }
 
 // Spooled adds one in the place of a row.
@@ -31,6 +33,18 @@ func ParseSpooled(line []byte) (s Spooled, ok bool) {
 
 // HasSpooled reports whether some line of a cursor but the first is one.
 func HasSpooled(lines []byte) bool { return bytes.Contains(lines, []byte("\n"+`{"spooled":`)) }
+
+// ExpandedSize returns that of a cursor with all its rows, if it is known.
+func ExpandedSize(lines []byte) (size int64, known bool) {
+	for line := range bytes.Lines(lines) {
+		if s, ok := ParseSpooled(line); !ok {
+			size += int64(len(line))
+		} else if size += s.Size; s.Size == 0 {
+			return 0, false
+		}
+	}
+	return size, true
+}
 
 // DropRow takes back a row, given the Len before it.
 func (w *Writer) DropRow(before int) { w.buf = w.buf[:before-len(w.stepErrors)] }

@@ -348,7 +348,7 @@ func (c *Conn) Enter(s Session) {
 		c.setOption(enforceForeignKeys, c.foreignKeys)
 		c.forgetStatements() // which may now fire other triggers, and the guard must see those
 	}
-	c.chosen, c.refill.ignored, c.refill.word = s.ChoseForeignKeys, s.IgnoredKeysOff, NoWord
+	c.chosen, c.refill.ignored = s.ChoseForeignKeys, s.IgnoredKeysOff
 	c.setSwitches(s.Switches)
 	if s.DeferForeignKeys {
 		c.fault = cmp.Or(c.fault, c.configureWith("PRAGMA defer_foreign_keys = ON"))

@@ -30,9 +30,6 @@ func VerbOf(sql []byte) Verb {
 	return verb
 }
 
-// OnlyRollsBack reports whether sql is a Rollback and nothing more.
-func OnlyRollsBack(sql []byte) bool { return LoneVerbOf(sql) == Rollback }
-
 // LoneVerbOf is VerbOf, but a Commit or a Rollback that another statement follows is Other.
 func LoneVerbOf(sql []byte) Verb {
 	_, lone := VerbsOf(sql)

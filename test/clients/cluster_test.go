@@ -21,13 +21,19 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) cluster {
-	c := harness.Start(t, harness.Options{Nodes: 5, Secure: true})
-	return cluster{c, startProxy(t, c.Nodes)}
+	return startClusterWith(t, func(string) []string { return nil })
+}
+
+// startClusterWith gives flags the URL of the proxy.
+func startClusterWith(t *testing.T, flags func(url string) []string) cluster {
+	proxy := httptest.NewUnstartedServer(nil)
+	c := harness.Start(t, harness.Options{Nodes: 5, Secure: true, Flags: flags("http://" + proxy.Listener.Addr().String())})
+	return cluster{c, startProxy(t, proxy, c.Nodes)}
 }
 
 // startProxy starts a plain load balancer: each request goes to the next node that accepts a
 // connection, and none is ever sent twice.
-func startProxy(t *testing.T, nodes []*harness.Node) string {
+func startProxy(t *testing.T, proxy *httptest.Server, nodes []*harness.Node) string {
 	var turn atomic.Int64
 	dial := func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
 		first := int(turn.Add(1))
@@ -39,7 +45,7 @@ func startProxy(t *testing.T, nodes []*harness.Node) string {
 		}
 		return conn, err
 	}
-	proxy := httptest.NewServer(&httputil.ReverseProxy{
+	proxy.Config.Handler = &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host = "http", "cluster"
 		},
@@ -47,7 +53,8 @@ func startProxy(t *testing.T, nodes []*harness.Node) string {
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			http.Error(w, err.Error(), http.StatusBadGateway)
 		},
-	})
+	}
+	proxy.Start()
 	t.Cleanup(proxy.Close)
 	return proxy.URL
 }

@@ -20,7 +20,12 @@ func TestJavaScript(t *testing.T) {
 	for _, file := range append(files, "../../examples/ledger/ledger.test.js") {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".test.js"), func(t *testing.T) {
 			install(t, filepath.Dir(file))
-			runScript(t, startCluster(t), file)
+			runScript(t, startClusterWith(t, func(url string) []string {
+				if filepath.Base(file) == "serverless.test.js" {
+					return []string{"--public-url", url}
+				}
+				return nil
+			}), file)
 		})
 	}
 }

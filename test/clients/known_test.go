@@ -58,7 +58,7 @@ func TestTheNativeClientsWritesAreCommittedAfterABrokenConnection(t *testing.T) 
 	var output []byte
 	c.Eventually("both writes are acknowledged", func() (err error) {
 		node := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", nativeScript,
-			proxy.URL+"/db/acme/", c.token("acme", false))
+			proxy.URL+"/db/acme/?transactions=yes", c.token("acme", false))
 		node.Dir = "js"
 		if output, err = node.CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, output)

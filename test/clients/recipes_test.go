@@ -2,6 +2,7 @@ package clients
 
 import (
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,7 +39,7 @@ func TestRecipes(t *testing.T) {
 			check(t, os.Symlink(filepath.Join(js, "node_modules"), filepath.Join(dir, "node_modules")))
 			check(t, os.Symlink(harness.Command(t).Path, filepath.Join(dir, "flotilla")))
 			env := append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH"), "JS="+js,
-				"FLOTILLA_URL="+startProxy(t, c.Nodes), "FLOTILLA_TOKEN="+c.Token,
+				"FLOTILLA_URL="+startProxy(t, httptest.NewUnstartedServer(nil), c.Nodes), "FLOTILLA_TOKEN="+c.Token,
 				"PRISMA_SCHEMA_ENGINE_BINARY=/bin/false", "CHECKPOINT_DISABLE=1")
 			run := func(commands string) error {
 				shell := exec.CommandContext(t.Context(), "bash", "-exc", offlineNpx+commands)

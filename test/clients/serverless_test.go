@@ -10,8 +10,6 @@ import (
 	"net/url"
 	"os/exec"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/test/harness"
 )
 
 // serverlessScript writes a row outside a transaction, within a sound one, and within one that has lost a call.
@@ -37,8 +35,7 @@ func TestTheServerlessClientCommitsNoPartOfATransaction(t *testing.T) {
 	proxy := httptest.NewUnstartedServer(nil)
 	t.Cleanup(proxy.Close)
 	public := "http://" + proxy.Listener.Addr().String() + "/sql"
-	nodes := harness.Start(t, harness.Options{Secure: true, Flags: []string{"--public-url", public}})
-	c := cluster{nodes, startProxy(t, nodes.Nodes)}
+	c := startClusterWith(t, func(string) []string { return []string{"--public-url", public} })
 	db := open(t, c, "acme")
 	target, err := url.Parse(c.url)
 	check(t, err)

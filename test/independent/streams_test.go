@@ -169,6 +169,9 @@ func (g *streamGroup) play(s *longStream, steps []statement) (sure bool) {
 			steps[i].sql, steps[i].args = "SELECT last_insert_rowid()", nil
 		}
 	}
+	if s.baton == "" { // where a lone COMMIT might be meant for an earlier stream
+		steps = append(steps, statement{sql: "SELECT 1", condition: "ok"})
+	}
 	s.refresh()
 	script := []request{{"batch", steps}}
 	if steps[len(steps)-1].condition == "" && g.IntN(2) == 0 {

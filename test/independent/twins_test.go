@@ -152,15 +152,19 @@ func (cl *client) runTwins(id int, few repertoire, pause time.Duration, more fun
 // must still be alike.
 func (w *twin) play(script []request, apart bool) (sure bool) {
 	w.scripts++
-	calls, key := [][]request{script}, ""
-	overSocket := apart && w.IntN(2) == 0
+	// Nothing may be left to a stream in the call that closes it.
+	overSocket, key := apart && w.IntN(2) == 0, ""
+	if !apart || overSocket {
+		script = append(slices.Clip(script), executes(statement{sql: "ROLLBACK"}, statement{sql: "SELECT 1"})...)
+	}
+	calls := [][]request{script}
 	if apart && !overSocket {
-		calls = slices.Collect(slices.Chunk(script, 1))
+		calls = append(slices.Collect(slices.Chunk(script, 1)), nil)
 	} else if !apart && w.IntN(2) == 0 {
 		key = fmt.Sprint(w.prefix, w.scripts)
 	}
 
-	want, err := runStockWith(w.path, script, loneRequest(script, calls[len(calls)-1], overSocket))
+	want, err := runStockWith(w.path, script, apart)
 	if err != nil {
 		w.cluster.t.Error(err)
 		return false
@@ -192,21 +196,6 @@ func (w *twin) play(script []request, apart bool) (sure bool) {
 		return false
 	}
 	return true
-}
-
-// loneRequest returns where the script has the only statement of its last call, which closes the stream,
-// or else -1. On a socket each request is a call, and only the first can have opened its stream.
-func loneRequest(script, last []request, overSocket bool) int {
-	lone, statements := -1, 0
-	for i, r := range last {
-		if r.kind != "get_autocommit" {
-			lone, statements = len(script)-len(last)+i, statements+len(r.steps)
-		}
-	}
-	if statements != 1 || overSocket && len(script) > 1 {
-		return -1
-	}
-	return lone
 }
 
 // insist sends a call again for as long as the documents say that this is safe.
@@ -429,9 +418,7 @@ func differ(script []request, want, got []string) string {
 	}
 	got = append(got, make([]string, len(want))...)
 	for i := range want {
-		if want[i] == beginsInVain && strings.HasPrefix(got[i], beginsInVain) {
-			continue
-		}
+		got[i] = strings.TrimSuffix(got[i], "; the statements before it have committed")
 		if got[i] != want[i] && (want[i] != anyError || !strings.HasPrefix(got[i], "error ")) {
 			return fmt.Sprintf("%s gives %.300q, and in SQLite %.300q, after %s",
 				steps[i], got[i], want[i], strings.Join(steps[:i], "; "))
@@ -440,45 +427,38 @@ func differ(script []request, want, got []string) string {
 	return ""
 }
 
-const (
-	anyError     = "any error"
-	beginsInVain = "error SQLITE_MISUSE: this call begins a transaction and closes its stream"
-)
+const anyError = "any error"
 
-var beginning = regexp.MustCompile(`(?i)^(BEGIN|SAVEPOINT)\b`)
-
-// A stock is one connection of stock SQLite, with the two differences that docs/clients.md names:
-// after a rollback that the client did not ask for, statements fail until it sends ROLLBACK; and a call
-// that only begins a transaction and closes its stream is refused.
+// A stock is one connection of stock SQLite, with the differences that docs/clients.md names: a transaction
+// whose COMMIT or script fails is rolled back, and after any rollback that the client did not ask for, its
+// statements fail until it ends that transaction or begins another.
 type stock struct {
 	*sqlite3.SQLiteConn
-	lost bool
-	lone *statement // the only one of the call that closes the stream
+	lost  bool // its transaction was rolled back unasked, and its statements fail
+	own   bool // by its COMMIT or by the script that began it, so that any BEGIN starts over
+	over  bool // it has been told so at its COMMIT
+	late  bool // the statement before has met that loss, in the same call
+	apart bool // each request is a call
+	began bool // the present request has begun a transaction
 }
 
-func runStock(path string, script []request) ([]string, error) { return runStockWith(path, script, -1) }
+func runStock(path string, script []request) ([]string, error) {
+	return runStockWith(path, script, false)
+}
 
-// runStockWith takes the result of loneRequest.
-func runStockWith(path string, script []request, lone int) (answers []string, err error) {
+func runStockWith(path string, script []request, apart bool) (answers []string, err error) {
 	conn, err := (&sqlite3.SQLiteDriver{}).Open(path + "?_fk=1&_sync=0&_journal=MEMORY")
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	db := &stock{SQLiteConn: conn.(*sqlite3.SQLiteConn)}
-	if lone >= 0 {
-		db.lone = &script[lone].steps[0]
-	}
-	return db.run(script)
+	return (&stock{SQLiteConn: conn.(*sqlite3.SQLiteConn), apart: apart}).run(script)
 }
 
 func (db *stock) run(script []request) (answers []string, err error) {
-	for _, r := range script {
-		if len(r.steps) == 1 && &r.steps[0] == db.lone && db.AutoCommit() && !db.lost &&
-			beginning.MatchString(db.lone.sql) {
-			answers = append(answers, beginsInVain)
-			continue
-		}
+	for i, r := range script {
+		wasOpen, failed := db.lost || !db.AutoCommit(), false
+		db.began, db.late = false, db.late && i > 0 && !db.apart
 		switch r.kind {
 		case "schema":
 			_, err = db.Exec(r.steps[0].sql, nil)
@@ -488,8 +468,8 @@ func (db *stock) run(script []request) (answers []string, err error) {
 		case "sequence":
 			answer := render(statement{}, &stepResult{}, nil)
 			for _, s := range r.steps {
-				if out, succeeded := db.step(s); !succeeded {
-					answer = out
+				if out, succeeded := db.step(s, r); !succeeded {
+					answer, failed = out, true
 					break
 				}
 			}
@@ -499,28 +479,87 @@ func (db *stock) run(script []request) (answers []string, err error) {
 			for _, s := range r.steps {
 				out := "skipped"
 				if s.condition == "" || succeeded == (s.condition == "ok") {
-					out, succeeded = db.step(s)
+					out, succeeded = db.step(s, r)
+					failed = failed || !succeeded
 				} else {
 					succeeded = false
 				}
 				answers = append(answers, out)
 			}
 		}
+		if failed && r.kind != "execute" {
+			db.cutShort(r, wasOpen)
+		}
 	}
 	return answers, err
 }
 
-func (db *stock) step(s statement) (answer string, succeeded bool) {
-	if db.lost {
-		if db.lost = s.sql != "ROLLBACK"; db.lost {
-			return anyError, false
-		}
-		return render(s, &stepResult{}, nil), true
+var transactionWord = regexp.MustCompile(`(?i)^(?:/\*.*?\*/ *)?(BEGIN|COMMIT|END|SAVEPOINT|RELEASE|ROLLBACK$|ROLLBACK )`)
+
+// wordOf returns what a statement does to transactions: BEGIN, COMMIT, ROLLBACK, SAVEPOINT, RELEASE, TO, or "".
+func wordOf(s statement) string {
+	found := transactionWord.FindStringSubmatch(s.sql)
+	if found == nil {
+		return ""
 	}
+	return strings.NewReplacer("END", "COMMIT", "ROLLBACK ", "TO").Replace(strings.ToUpper(found[1]))
+}
+
+// cutShort loses the transaction that a script or a batch with an error was to end, or to leave open.
+func (db *stock) cutShort(r request, open bool) {
+	var ends, opens bool
+	var savepoints []string // of a transaction that the first of them began
+	for _, s := range r.steps {
+		word := wordOf(s)
+		name := strings.ToUpper(strings.Trim(s.sql[strings.LastIndex(s.sql, " ")+1:], `"`))
+		switch {
+		case s.condition == "not":
+		case word == "BEGIN" && !opens:
+			open, opens = true, true
+		case word == "SAVEPOINT" && (!open || len(savepoints) > 0 && savepoints[0] == name):
+			open, opens, savepoints = true, true, append(savepoints, name)
+		case word == "RELEASE" && len(savepoints) > 1 && savepoints[0] == name:
+			savepoints = savepoints[1:]
+		case word == "COMMIT", word == "ROLLBACK", word == "RELEASE" && slices.Contains(savepoints, name):
+			open, opens, ends, savepoints = false, false, true, nil
+		}
+	}
+	switch {
+	case !db.AutoCommit() && (ends || db.began && r.kind == "sequence"):
+		db.Exec("ROLLBACK", nil)
+		db.lost, db.own, db.late = true, db.began, true
+	case db.lost:
+		db.own = db.own || db.began
+	case db.AutoCommit() && opens && (!db.began || r.kind == "sequence"):
+		db.lost, db.own, db.late, db.over = true, true, true, false
+	}
+}
+
+func (db *stock) step(s statement, r request) (answer string, succeeded bool) {
+	word := wordOf(s)
+	switch {
+	case word == "ROLLBACK" && (db.lost || db.over):
+		db.lost, db.over = false, false
+		return render(s, &stepResult{}, nil), true
+	case db.lost && word == "COMMIT" && !db.late:
+		db.lost, db.over = false, true
+		return anyError, false
+	case db.lost && (word != "BEGIN" || len(r.steps) > 1 && !db.own),
+		db.over && (word == "COMMIT" || word == "RELEASE" || word == "TO"):
+		db.late = true
+		return anyError, false
+	}
+	db.lost, db.over = false, false
 	inTransaction := !db.AutoCommit()
 	result, err := db.query(s)
+	db.began = db.began || !inTransaction && !db.AutoCommit()
 	if failure := (sqlite3.Error{}); errors.As(err, &failure) {
+		db.own = (word == "COMMIT" || word == "RELEASE") && failure.Code == sqlite3.ErrConstraint
+		if db.own {
+			db.Exec("ROLLBACK", nil)
+		}
 		db.lost = inTransaction && db.AutoCommit()
+		db.late = db.lost
 		code := map[sqlite3.ErrNo]string{sqlite3.ErrError: "SQLITE_ERROR",
 			sqlite3.ErrConstraint: "SQLITE_CONSTRAINT", sqlite3.ErrMismatch: "SQLITE_MISMATCH"}
 		return render(s, nil, &problem{code[failure.Code], failure.Error()}), false

@@ -129,7 +129,7 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 		})
 		return
 	}
-	call := x.call()
+	call := g.call(x)
 	if g.Secure() {
 		// The body may have been slow to come, or the request have waited on its socket.
 		if err := g.revocations.Judge(call.Token); err != nil {
@@ -147,9 +147,9 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 	g.router.Submit(x.Grant.Database, call, done)
 }
 
-func (x *Exchange) call() database.Call {
+func (g *Controller) call(x *Exchange) database.Call {
 	return database.Call{
-		Kind: x.Kind, Body: x.Body, Key: x.Key,
+		Kind: x.Kind, Body: x.Body, Key: x.Key, OldNodes: !g.cluster.Allows(format.Third),
 		ReadOnly: x.Grant.readOnly, Epoch: x.Grant.epoch, Token: x.Grant.token,
 	}
 }
@@ -205,9 +205,9 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 // reader like any result.
 func (g *Controller) fail(r *Response, x *Exchange, code, message string) {
 	var ok bool
-	r.Body = database.Failure(x.call(), code, message)
+	r.Body = database.Failure(g.call(x), code, message)
 	if r.Hold, ok = g.budget.take(x.Grant.Database, int64(len(r.Body)), 0); !ok {
-		r.Body, r.Brief = database.BriefFailure(x.call(), code, message), true
+		r.Body, r.Brief = database.BriefFailure(g.call(x), code, message), true
 	}
 }
 

@@ -128,3 +128,16 @@ func TransferTime(size int64) time.Duration {
 	const slowest = 256 << 10 // bytes a second
 	return 30*time.Second + time.Duration(size/slowest)*time.Second
 }
+
+// BatonAfterRefusal returns the baton to go on with after a call that has got a Problem.
+func (g *Controller) BatonAfterRefusal(x *Exchange) []byte {
+	return hrana.BatonOf(database.BriefFailure(g.call(x), hrana.CodeNotApplied, ""), false)
+}
+
+// Bar refuses a call that begins a transaction which its client cannot have.
+func (g *Controller) Bar(x *Exchange, why string) Response {
+	return g.AnswerUnsent(x, database.Bar(g.call(x), BadRequest.Code, why))
+}
+
+// ReadOnly reports whether the grant allows no write.
+func (g Grant) ReadOnly() bool { return g.readOnly }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/memory"
 )
@@ -82,7 +83,8 @@ func TestBodiesAndSocketsBorrowFromTheNodesOneAccount(t *testing.T) {
 
 type noCluster struct{ Cluster }
 
-func (noCluster) Observe(time.Duration) {}
+func (noCluster) Allows(format.Version) bool { return true }
+func (noCluster) Observe(time.Duration)      {}
 
 func TestUnreadRefusalsStayWithinTheBudget(t *testing.T) {
 	const budget = 3 << 20

@@ -57,7 +57,6 @@ type conn struct {
 type outgoing struct {
 	message []byte
 	holds   []admission.Hold // released once the message is written
-	written chan struct{}    // closed then, if there is one
 }
 
 func newConn(s *Server, ws *websocket.Conn, database string, client Client, from netip.AddrPort) *conn {
@@ -234,7 +233,7 @@ func (c *conn) write(k *cork) {
 	deadline.Stop()
 	for m := range c.out {
 		deadline.Reset(admission.TransferTime(int64(len(m.message))))
-		k.holding.Store(len(c.out) > 0 && m.written == nil)
+		k.holding.Store(len(c.out) > 0)
 		if c.ws.Write(context.Background(), websocket.MessageText, m.message) != nil {
 			c.broken.Store(true)
 			_ = c.ws.CloseNow()
@@ -242,9 +241,6 @@ func (c *conn) write(k *cork) {
 		deadline.Stop()
 		for _, hold := range m.holds {
 			hold.Release()
-		}
-		if m.written != nil {
-			close(m.written)
 		}
 		<-c.slots
 	}

@@ -23,8 +23,6 @@ type job struct {
 	// refused is why it has no grant. It still takes its turn, which ends its stream's transaction.
 	refused  *admission.Problem
 	answered bool
-	written  chan struct{} // if set, it is closed once the answer has been written
-	crossed  bool          // it may have been sent before its client knew that the stream's BEGIN was refused
 }
 
 func (j *job) needsLeader() bool { return j.Request != nil }
@@ -59,7 +57,6 @@ type stream struct {
 	grant         admission.Grant // of the last call
 	inTransaction bool            // false only if the leader holds nothing for the baton
 	lost          bool            // the leader has closed the stream, or a panic has
-	opening       opening         // if its BEGIN was refused
 	reply         admission.Hold  // of the call in flight, until its last answer has it
 }
 
@@ -90,15 +87,11 @@ func (s *stream) run() {
 			j.hold.Release()
 		}
 		s.reply.Release()
-		if written := jobs[len(jobs)-1].written; written != nil {
-			<-written
-			s.markCrossed()
-		}
 	}
 }
 
 func (s *stream) answer(j *job, a hrana.RawAnswer, holds ...admission.Hold) {
-	s.conn.out <- outgoing{a.Message(j.RequestID), append(holds, j.room), j.written}
+	s.conn.out <- outgoing{a.Message(j.RequestID), append(holds, j.room)}
 	j.answered = true
 }
 
@@ -112,7 +105,7 @@ func (s *stream) next() []*job {
 		return nil
 	}
 	first, n := s.queue[0], 1
-	for size := first.size(); first.needsLeader() && s.opening.state == notRefused && n < len(s.queue); n++ {
+	for size := first.size(); first.needsLeader() && n < len(s.queue); n++ {
 		j := s.queue[n]
 		if size += j.size(); size > admission.Small || j.Type != hrana.MsgOnStream || j.grant != first.grant {
 			break
@@ -144,10 +137,7 @@ func (s *stream) local(j *job) {
 // The ones that the leader deferred go back to the front of the queue.
 func (s *stream) call(list *[]*job) {
 	jobs := *list
-	answers := s.withhold(jobs)
-	if answers == nil {
-		answers = s.ask(jobs)
-	}
+	answers := s.ask(jobs)
 	if n := slices.IndexFunc(answers, deferred); n > 0 {
 		s.mu.Lock()
 		s.queue, jobs = slices.Concat(jobs[n:], s.queue), jobs[:n]
@@ -181,8 +171,8 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 		return slices.Repeat([]hrana.RawAnswer{a}, len(jobs))
 	}
 	refuse := func(p *admission.Problem) []hrana.RawAnswer {
-		s.baton = database.MarkGap(s.baton)
-		s.noteFailure(jobs)
+		body, _ := s.pipeline(jobs)
+		s.baton = s.conn.server.controller.BatonAfterRefusal(&admission.Exchange{Kind: database.Socket, Body: body})
 		return all(refusal(p))
 	}
 	switch {
@@ -197,6 +187,8 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 	body, requests := s.pipeline(jobs)
 	if jobs[0].Type == hrana.MsgOpenCursor { // which is alone, since its stream takes no other request
 		body = database.MarkCursor(body)
+	} else if s.closesAfter(jobs, body) {
+		body = database.MarkLast(body)
 	}
 	response := s.do(body)
 	if response.Problem != nil {
@@ -218,9 +210,7 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 	} else if baton == nil && s.baton != nil {
 		s.lost = true // and must not go on as a new stream, outside its transaction
 	}
-	if s.baton = bytes.Clone(baton); state.Err != nil {
-		s.noteFailure(jobs)
-	}
+	s.baton = bytes.Clone(baton)
 
 	answers := make([]hrana.RawAnswer, len(jobs))
 	for i, j := range jobs {

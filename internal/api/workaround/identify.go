@@ -56,6 +56,9 @@ func isServerless(kind database.Kind, body []byte) bool {
 	_, rest, ok := cutBaton(body)
 	rest, listed := bytes.CutPrefix(rest, []byte(`,"requests":[{"type":"`))
 	request, _, _ := bytes.Cut(rest, []byte(`"`))
+	if string(request) == "batch" && !bytes.Contains(rest, []byte(`],"named_args":[`)) {
+		return false
+	}
 	return ok && listed && slices.Contains([]string{"sequence", "batch", "describe"}, string(request))
 }
 

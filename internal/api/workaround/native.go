@@ -7,6 +7,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // The native client decides from a statement's text whether to close its stream, and for a prepared one it
@@ -18,6 +19,12 @@ const closeLast = `,{"type":"close"}]}`
 const closesTransaction = "this statement was not run, since the client would close its stream in the " +
 	"middle of a transaction. Prepare a statement after BEGIN if it is to run() there, and begin with BEGIN, not SAVEPOINT"
 
+// If a transaction's COMMIT and ROLLBACK are both lost, this client sends its later writes into that transaction,
+// and no node can always tell. So it gets one that may write only if its URL asks for that.
+const noTransactions = "this client's interactive transactions are refused, since a broken connection can leave it in " +
+	"one, which loses its later writes. Send the transaction whole with exec(), or use @libsql/client, or accept " +
+	"that with ?transactions=yes in the URL: see Upgrade steps in CHANGELOG.md"
+
 func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	x := v.Exchange
 	body := x.Body
@@ -26,8 +33,13 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 		baton, body = bare, withBaton(bare, rest)
 	}
 	// Its statements come as a batch, get_autocommit, and perhaps close.
-	if work, closes := bytes.CutSuffix(body, []byte(`,{"type":"get_autocommit"}`+closeLast)); closes {
-		r = t.doClosing(x, baton, body, work)
+	intent := intentOf(x.Kind, body)
+	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() &&
+		v.Request.URL.Query().Get("transactions") != "yes" {
+		x.Body = database.Native.Sign(body)
+		r = t.o.Controller.Bar(x, noTransactions)
+	} else if work, closes := bytes.CutSuffix(body, []byte(`,{"type":"get_autocommit"}`+closeLast)); closes {
+		r = t.doClosing(x, intent, baton, body, work)
 		if r.Problem == nil {
 			r.Body = leaveWithStream(r.Body)
 		}
@@ -42,21 +54,21 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 
 // doClosing keeps the stream open if the client would go on with its transaction. work is the call up to
 // the end of its batch.
-func (t *Tracker) doClosing(x *admission.Exchange, baton, body, work []byte) admission.Response {
-	intent, inTransaction := intentOf(x.Kind, body), database.InTransaction(baton)
+func (t *Tracker) doClosing(x *admission.Exchange, intent database.Intent, baton, body, work []byte) admission.Response {
+	inTransaction := database.InTransaction(baton)
 	switch {
-	case inTransaction && !intent.MayEnd, !inTransaction && intent.After.Open():
+	case inTransaction && !intent.MayEnd, !inTransaction && intent.Opens:
 		return t.o.Controller.AnswerUnsent(x, failAndStay(baton, database.ErrBeginsInVain.Code, closesTransaction))
 	case !inTransaction || intent.NeedsNoTransaction():
 		return t.send(x, database.Native, body)
 	}
-	// A COMMIT that fails on a deferred foreign key, for one, leaves its transaction open.
+	// After a COMMIT that fails or is in doubt, the application may send it again, or ROLLBACK, or go on.
 	r := t.send(x, database.Native, slices.Concat(work, []byte(`,{"type":"get_autocommit"}]}`)))
 	if r.Problem != nil {
 		return r
 	}
 	baton = hrana.BatonOf(r.Body, false)
-	if !database.TransactionGoesOn(baton) {
+	if !database.AwaitsEnd(baton) {
 		r.Body = hrana.Extend(r.Body, nil, func(w *hrana.Writer) { w.OK(hrana.Close) })
 		return r
 	}

@@ -1,7 +1,6 @@
 package workaround
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"net"
@@ -13,7 +12,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
-	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // After a call without an answer, or an HTTP error, @tursodatabase/serverless forgets its baton and sends
@@ -27,50 +25,31 @@ const StreamPath = "stream/"
 const maxURLBaton = 1024
 
 const noPublicURL = "this client can stay within a transaction only if the node knows the URL under which " +
-	"it is called. Start the node with --public-url, or have the proxy keep Host and set X-Forwarded-Proto"
+	"it is called. Start the nodes with --public-url: see Upgrade steps in CHANGELOG.md"
 
 func (t *Tracker) doServerless(v Visit) admission.Response {
 	x, origin := v.Exchange, t.origin(v)
 	body, cursor := x.Body, x.Kind == database.Cursor
 	baton, rest, ok := cutBaton(body)
-	forgot := ok && baton == nil && v.URLBaton != ""
-	if forgot {
-		switch intent := intentOf(x.Kind, body); {
-		// A batch has a BEGIN that the application did not write, since the client believes the stream free.
-		case intent.Begins() && (cursor || bytes.HasPrefix(rest, []byte(`,"requests":[{"type":"sequence"`))):
-			t.rollBack(x.Grant, []byte(v.URLBaton))
-			forgot = false
-		default:
-			body = withBaton(database.MarkGap([]byte(v.URLBaton)), rest)
-			forgot = intent.First != sqlite.Rollback
-		}
+	if ok && baton == nil && v.URLBaton != "" {
+		body = withBaton(database.MarkGap([]byte(v.URLBaton)), rest)
 	}
-	if origin == "" && intentOf(x.Kind, body).After.Open() {
-		call := database.Call{Kind: x.Kind, Body: database.Serverless.Sign(body)}
-		return t.o.Controller.AnswerUnsent(x, database.Failure(call, admission.BadRequest.Code, noPublicURL))
+	x.Body = database.Serverless.Sign(body)
+	if origin == "" && intentOf(x.Kind, x.Body).Opens {
+		return t.o.Controller.Bar(x, noPublicURL)
 	}
-	r := t.send(x, database.Serverless, body)
+	r := t.o.Controller.Do(x)
 	if origin == "" || r.Problem != nil {
 		return r
 	}
 	root := origin + "/db/" + x.Grant.Database
 	switch baton = hrana.BatonOf(r.Body, cursor); {
 	case database.InTransaction(baton) && len(baton) <= maxURLBaton:
-		base := root + "/" + StreamPath + string(baton)
-		if forgot {
-			baton = nil // so that it comes back without one, and a BEGIN can set it free
-		}
-		r.Body = hrana.Redirect(r.Body, cursor, baton, base)
+		r.Body = hrana.Redirect(r.Body, cursor, baton, root+"/"+StreamPath+string(baton))
 	case v.URLBaton != "":
 		r.Body = hrana.Redirect(r.Body, cursor, baton, root)
 	}
 	return r
-}
-
-// rollBack ends a transaction that its client has given up, which would keep the next one waiting.
-func (t *Tracker) rollBack(grant admission.Grant, baton []byte) {
-	r := t.o.Controller.Do(&admission.Exchange{Grant: grant, Kind: database.PipelineV3, Body: closeCall(baton)})
-	r.Hold.Release()
 }
 
 // CheckPublicURL says what is wrong with a value for Options.PublicURL.
@@ -84,46 +63,59 @@ func CheckPublicURL(public string) error {
 	return nil
 }
 
-// origin returns what precedes /db/ in the client's URL, or "" if that cannot be told. A wrong guess
-// would send its token elsewhere, or unencrypted.
+// origin returns what precedes /db/ in the client's URL, or "" if that cannot be told. A wrong guess would send its
+// token elsewhere, or unencrypted, and a proxy may have changed the scheme, the host, the port and the path.
 func (t *Tracker) origin(v Visit) string {
-	if t.o.PublicURL != "" {
+	switch host := v.Request.Host; {
+	case t.o.PublicURL != "":
 		return strings.TrimRight(t.o.PublicURL, "/")
-	}
-	h := v.Request.Header
-	host, scheme := cmp.Or(h.Get("X-Forwarded-Host"), v.Request.Host), h.Get("X-Forwarded-Proto")
-	u := url.URL{Host: host}
-	if port := h.Get("X-Forwarded-Port"); port != "" && u.Port() == "" {
-		host += ":" + port
-	}
-	ownAddress := v.Conn != nil && host == v.Conn.LocalAddr().String()
-	switch proxied := showsProxy(v.Request); {
-	case host == "" || strings.ContainsAny(host, ", /@?#") || h["X-Forwarded-Prefix"] != nil:
-	case proxied && ownAddress && h["X-Forwarded-Host"] == nil: // the proxy has put it in place of its own
-	case scheme == "http" || scheme == "https":
-		return scheme + "://" + host
+	case !isHost(host) || showsProxy(v.Request):
 	case t.o.TLS:
 		return "https://" + host
-	case u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback(),
-		ownAddress && !t.o.Controller.Secure():
+	case isLoopback(host), v.isOwn(host) && !t.o.Controller.Secure():
 		return "http://" + host
 	}
 	return ""
 }
 
 // SharedOrigin returns what precedes /db/ in a URL that does not depend on this node, or "" if a request shows none.
-// own is the node's address for clients.
+// own is the node's address for clients. No client follows this one by itself, so a proxy's word will do if it keeps
+// a token encrypted, or on its machine.
 func (t *Tracker) SharedOrigin(v Visit, own string) string {
-	origin := t.origin(v)
-	if _, host, _ := strings.Cut(origin, "://"); t.o.PublicURL == "" &&
-		(host == own || v.Conn != nil && host == v.Conn.LocalAddr().String()) {
+	origin, h := t.origin(v), v.Request.Header
+	if t.o.PublicURL != "" {
+		return origin
+	}
+	host, scheme := cmp.Or(h.Get("X-Forwarded-Host"), v.Request.Host), h.Get("X-Forwarded-Proto")
+	hasPort := (&url.URL{Host: host}).Port() != ""
+	if port := h.Get("X-Forwarded-Port"); port != "" && !hasPort {
+		host, hasPort = host+":"+port, true
+	}
+	switch {
+	case !isHost(host) || host == own || v.isOwn(host) || h["X-Forwarded-Prefix"] != nil:
 		return ""
+	case scheme == "https", scheme == "http" && (isLoopback(host) && hasPort || !t.o.Controller.Secure()):
+		return scheme + "://" + host
 	}
 	return origin
 }
 
+func (v Visit) isOwn(host string) bool { return v.Conn != nil && host == v.Conn.LocalAddr().String() }
+
+func isHost(host string) bool { return host != "" && !strings.ContainsAny(host, ", /@?#") }
+
+func isLoopback(host string) bool {
+	name := (&url.URL{Host: host}).Hostname()
+	return name == "localhost" || net.ParseIP(name).IsLoopback()
+}
+
+// showsProxy also knows one that adds no header. It does not pass on the keep-alive that goes with Sec-Fetch-Mode
+// in Node and in browsers.
 func showsProxy(r *http.Request) bool {
-	return !r.ProtoAtLeast(1, 1) || slices.ContainsFunc(
-		[]string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-Ip"},
-		func(name string) bool { return r.Header[name] != nil })
+	for name := range r.Header {
+		if strings.HasPrefix(name, "X-Forwarded-") || slices.Contains([]string{"Forwarded", "Via", "X-Real-Ip"}, name) {
+			return true
+		}
+	}
+	return !r.ProtoAtLeast(1, 1) || r.Close || r.Header["Sec-Fetch-Mode"] != nil && r.Header["Connection"] == nil
 }

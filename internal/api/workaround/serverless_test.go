@@ -20,6 +20,8 @@ func TestOriginIsKnownOrEmpty(t *testing.T) {
 		{Options{TLS: true}, "a.example:8080", nil, "https://a.example:8080"},
 		{Options{}, "[::1]:8080", nil, "http://[::1]:8080"},
 		{Options{}, "a.example", nil, ""},
+		{Options{}, "localhost:8080", []string{"X-Forwarded-For", "::1"}, ""},
+		{Options{}, "localhost:8080", []string{"Sec-Fetch-Mode", "cors"}, ""},
 		{Options{}, "a.example", []string{proto, "https"}, "https://a.example"},
 		{Options{}, "a.example", []string{proto, "https", "X-Forwarded-Port", "8443"}, "https://a.example:8443"},
 		{Options{}, "inner", []string{proto, "https", "X-Forwarded-Host", "a.example"}, "https://a.example"},
@@ -31,7 +33,10 @@ func TestOriginIsKnownOrEmpty(t *testing.T) {
 		for i := 0; i < len(c.headers); i += 2 {
 			r.Header.Set(c.headers[i], c.headers[i+1])
 		}
-		if got := New(c.o).origin(Visit{Request: r}); got != c.want {
+		if got := New(c.o).origin(Visit{Request: r}); got != "" && c.headers != nil || got != c.want && c.headers == nil {
+			t.Errorf("%s %q: a client is sent to %q", c.host, c.headers, got)
+		}
+		if got := New(c.o).SharedOrigin(Visit{Request: r}, ""); got != c.want {
 			t.Errorf("%s %q: got %q, want %q", c.host, c.headers, got, c.want)
 		}
 	}

@@ -91,5 +91,5 @@ func closeCall(baton []byte) []byte {
 }
 
 func intentOf(kind database.Kind, body []byte) database.Intent {
-	return (&database.Call{Kind: kind, Body: body}).Intent(database.Belief{})
+	return (&database.Call{Kind: kind, Body: body}).Intent()
 }

@@ -97,7 +97,7 @@ func (c DB) Kept(s Stake) bool {
 func (s Stake) Loss() *result.Error {
 	return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf(
 		"emptying %[1]s would %[2]s the rows of %[3]s that refer to it, since PRAGMA foreign_keys = OFF has "+
-			"no effect inside a transaction or on another stream. To keep them, send it in the same call, ahead "+
+			"no effect inside a transaction. To keep them, send it in the same call, ahead "+
 			"of any BEGIN. To let them go, empty %[3]s first, or send PRAGMA foreign_keys = ON first",
 		s.key.parent, s.key.onDelete, s.Child)}
 }
@@ -115,6 +115,17 @@ func (c DB) ReadsCopy(r Removal) (found bool, _ error) {
 		if read && i != at && all[at].resembles(all[i]) && !all[i].refersTo(table) {
 			found, err = c.holdsKey(all[i], all[at], all[at].referredBy(all))
 		}
+	}
+	return found, err
+}
+
+// HasKeyWithAction reports whether any foreign key changes rows when its parent's do.
+func (c DB) HasKeyWithAction() (found bool, _ error) {
+	tables, err := c.tables()
+	for i := 0; err == nil && !found && i < len(tables); i++ {
+		var keys []foreignKey
+		keys, err = c.foreignKeysOf(tables[i])
+		found = slices.ContainsFunc(keys, func(k foreignKey) bool { return acts(k.onDelete) || acts(k.onUpdate) })
 	}
 	return found, err
 }

@@ -36,20 +36,26 @@ async function open(dialect, scheme) {
 const books = "SELECT name, code, contra FROM lines JOIN accounts ON accounts.id = account";
 const breaches = ["accounts VALUES (3, NULL, 0)", "accounts(id) VALUES (-1)", "lines VALUES (2,1,9)"];
 
-for (const dialect of ["turso", "sqlite"]) {
-  test(`push keeps every row with dialect "${dialect}"`, async () => {
-    const { db, push, rows } = await open(dialect, "http");
-    for (const version of [2, 3, 4, 5]) {
-      assert.match(await push(version), /Changes applied/, `version ${version}`);
-      assert.deepEqual(await rows(books), [["Bank", version < 3 ? "1200" : 1200, 1]]);
-    }
-    assert.deepEqual(await rows("INSERT INTO accounts(id) VALUES (2) RETURNING name"), [["unnamed"]]);
-    for (const breach of breaches) {
-      await assert.rejects(db.execute(`INSERT INTO ${breach}`), /SQLITE_CONSTRAINT/);
-    }
-    assert.deepEqual(await rows("PRAGMA integrity_check"), [["ok"]]);
-  });
-}
+test("push keeps every row", async () => {
+  const { db, push, rows } = await open("turso", "http");
+  for (const version of [2, 3, 4, 5]) {
+    assert.match(await push(version), /Changes applied/, `version ${version}`);
+    assert.deepEqual(await rows(books), [["Bank", version < 3 ? "1200" : 1200, 1]]);
+  }
+  assert.deepEqual(await rows("INSERT INTO accounts(id) VALUES (2) RETURNING name"), [["unnamed"]]);
+  for (const breach of breaches) {
+    await assert.rejects(db.execute(`INSERT INTO ${breach}`), /SQLITE_CONSTRAINT/);
+  }
+  assert.deepEqual(await rows("PRAGMA integrity_check"), [["ok"]]);
+});
+
+// It sends each statement by itself, so a row that was written between its copy and its drop would be lost.
+test('a rebuild with dialect "sqlite" is refused before it changes anything', async () => {
+  const { push, rows } = await open("sqlite", "http");
+  const before = await rows("SELECT sql FROM sqlite_schema");
+  assert.match(await push(2).catch(String), /dialect "turso"/);
+  assert.deepEqual(await rows("SELECT sql FROM sqlite_schema"), before);
+});
 
 test("a push that the rows do not allow changes nothing", async () => {
   const { db, push, rows } = await open("turso", "http");
@@ -59,10 +65,10 @@ test("a push that the rows do not allow changes nothing", async () => {
   assert.deepEqual(await rows("SELECT sql FROM sqlite_schema"), before);
 });
 
-test("a PRAGMA that went on another stream costs no rows", async () => {
+test("a PRAGMA that would end with its stream is refused", async () => {
   const { db, rows } = await open("turso", "ws");
   try {
-    await db.execute("PRAGMA foreign_keys = OFF");
+    await assert.rejects(db.execute("PRAGMA foreign_keys = OFF"), /migrate\(\)/);
     await assert.rejects(db.execute("DROP TABLE accounts"), /would CASCADE the rows of lines/);
     assert.equal((await rows(books)).length, 1);
   } finally {

@@ -68,7 +68,9 @@ test("the guard's advice works for the native client, which forgets a PRAGMA", a
   const children = () => db.prepare("SELECT * FROM c").all();
   const oneByOne = (/** @type {string[]} */ statements) => statements.forEach((sql) => db.exec(sql));
 
-  assert.throws(() => oneByOne(["PRAGMA foreign_keys = OFF", ...rebuild("x")]), /in one call/);
+  assert.throws(() => db.exec("PRAGMA foreign_keys = OFF"), /in one script/);
+  assert.throws(() => db.pragma("foreign_keys = OFF"), /in one script/);
+  assert.throws(() => oneByOne(rebuild("x")), /in one call/);
   db.exec(["PRAGMA foreign_keys = OFF", "BEGIN", ...rebuild("x"), "COMMIT"].join(";"));
   oneByOne(rebuild("__new_p"));
   assert.deepEqual(children(), [{ p: 1, q: 1 }]);

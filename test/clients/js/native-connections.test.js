@@ -22,7 +22,7 @@ async function setUp() {
   const other = createClient({ url, authToken });
   await other.execute("CREATE TABLE t (a)");
   const rows = async () => (await other.execute("SELECT a FROM t")).rows.map((row) => row.a);
-  const open = (/** @type {string} */ origin) => new Database(`${origin}/db/${name}/`, { authToken });
+  const open = (/** @type {string} */ origin) => new Database(`${origin}/db/${name}/?transactions=yes`, { authToken });
   return { name, open, rows };
 }
 

@@ -30,7 +30,7 @@ async function reproduce(server, authToken) {
   // The proxy needs a thread of its own, since the client's calls block.
   const [port] = await once(new Worker(new URL(import.meta.url), { workerData: server }), "message");
   const direct = new Database(server, { authToken });
-  const db = new Database(`http://127.0.0.1:${port}${new URL(server).pathname}`, { authToken });
+  const db = new Database(`http://127.0.0.1:${port}${new URL(server).pathname}?transactions=yes`, { authToken });
   direct.exec("CREATE TABLE IF NOT EXISTS lost_commit (a)");
   try {
     db.transaction(() => db.exec("INSERT INTO lost_commit VALUES ('within')"))();

@@ -6,7 +6,7 @@ import * as cluster from "./cluster.js";
 
 async function open() {
   const { name, url, authToken } = await cluster.createDatabase();
-  const connect = () => new Database(url, { authToken });
+  const connect = (query = "?transactions=yes") => new Database(url + query, { authToken });
   connect().exec(cluster.schema.join(";"));
   return { name, connect };
 }
@@ -44,6 +44,39 @@ test("postings survive the death of their leader", async (t) => {
         throw error;
       }
     },
+    query: async (sql) => db.prepare(sql).all(),
+  });
+});
+
+test("a transaction that may write is refused unless it is whole, or the URL asks for it", async () => {
+  const { name, connect } = await open();
+  const db = connect("");
+  const add = (/** @type {string} */ ref) => `INSERT INTO entries (ref) VALUES ('${ref}')`;
+  for (const begin of [
+    () => post(db, "refused"),
+    () => db.exec(`${add("refused")}; BEGIN IMMEDIATE`),
+    () => db.prepare("BEGIN").all(),
+    () => db.prepare("SAVEPOINT s").get(),
+  ]) {
+    assert.throws(begin, /transactions=yes/);
+    assert.equal(db.inTransaction, false);
+  }
+  db.exec(add("alone"));
+  db.exec(`BEGIN; ${add("whole")}; COMMIT`);
+  db.exec("BEGIN TRANSACTION READONLY");
+  assert.deepEqual(db.prepare("SELECT ref FROM entries").all(), [{ ref: "alone" }, { ref: "whole" }]);
+  db.exec("COMMIT");
+  const reader = new Database(`${process.env.FLOTILLA_URL}/db/${name}/`, { authToken: await cluster.token(name, { readOnly: true }) });
+  assert.equal(reader.transaction(() => reader.prepare("SELECT ref FROM entries").all().length)(), 2);
+});
+
+test("postings that are sent whole survive the death of their leader", async (t) => {
+  const { name, connect } = await open();
+  const db = connect("");
+  await cluster.postAcrossFailover(t, name, {
+    workers: 1,
+    post: async (ref) => void db.exec(`BEGIN; INSERT INTO entries (ref) VALUES ('${ref}');
+      INSERT INTO lines (ref, amount) VALUES ('${ref}', 5), ('${ref}', -5); COMMIT`),
     query: async (sql) => db.prepare(sql).all(),
   });
 });

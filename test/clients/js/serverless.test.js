@@ -38,3 +38,16 @@ test("half a surrogate pair fails its statement, and leaves the transaction open
   const select = await db.prepare("SELECT ref FROM entries");
   assert.deepEqual((await select.all()).map((row) => row.ref), ["a", "b"]);
 });
+
+test("a lost call and a change of leader", async (t) => {
+  t.after(cluster.restartKilled);
+  const { name, url, authToken } = await cluster.createDatabase();
+  const db = connect({ url, authToken });
+  await db.exec("CREATE TABLE t (a); BEGIN; INSERT INTO t VALUES ('earlier')");
+  await assert.rejects(db.run("INSERT INTO t VALUES (? || ?)", [, 1]));
+  await cluster.killLeader(name);
+  await assert.rejects(db.run("INSERT INTO t VALUES ('later')"), /NOT_APPLIED|OUTCOME_UNKNOWN/);
+  await cluster.restartKilled();
+  await assert.rejects(db.exec("COMMIT"), /NOT_APPLIED/);
+  assert.deepEqual(await db.all("SELECT a FROM t"), []);
+});

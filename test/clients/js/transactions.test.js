@@ -40,7 +40,7 @@ const faults = {
   "SQLite's own rollback": (db) => db.run("INSERT OR ROLLBACK INTO parent VALUES (1), (1)"),
 };
 
-for (const route of open) {
+for (const route of /** @type {Route[]} */ (["direct", "balancer", "mute proxy"])) {
   test(`serverless, ${route}: nothing runs outside a transaction after a fault`, async () => {
     const { url, authToken, other, rows } = await setUp(route);
     const db = connect({ url, authToken });
@@ -83,7 +83,7 @@ test("serverless: a savepoint, a script and the compatible API begin transaction
 });
 
 test("serverless: BEGIN frees a connection whose COMMIT and ROLLBACK were lost", async () => {
-  const { url, authToken, rows } = await setUp("proxy");
+  const { url, authToken, rows } = await setUp("balancer");
   const db = connect({ url, authToken });
   loseEnds(true);
   await assert.rejects(db.transaction(() => db.run(insert("earlier")))());
@@ -94,26 +94,17 @@ test("serverless: BEGIN frees a connection whose COMMIT and ROLLBACK were lost",
   assert.deepEqual(await rows(), ["next", "after"]);
 });
 
-test("serverless: a lost call and a change of leader", async (t) => {
-  t.after(cluster.restartKilled);
-  const { name, authToken, rows } = await setUp();
-  const db = connect({ url: `${process.env.FLOTILLA_URL}/db/${name}`, authToken });
-  await db.exec(`BEGIN; ${insert("earlier")}`);
-  await assert.rejects(faults["status 400"](db));
-  await cluster.killLeader(name);
-  await assert.rejects(db.run(insert("later")), /NOT_APPLIED|OUTCOME_UNKNOWN/);
-  await cluster.restartKilled();
-  await assert.rejects(db.exec("COMMIT"), /NOT_APPLIED/);
-  assert.deepEqual(await rows(), []);
-});
-
 test("serverless: only transactions are refused where the node cannot tell its URL", async () => {
-  const { url, authToken, rows } = await setUp("hiding proxy");
+  const { name, url, authToken, rows } = await setUp("hiding proxy");
+  for (const route of /** @type {Route[]} */ (["proxy", "closing proxy"])) {
+    await assert.rejects(connect({ url: `${routes[route]}/db/${name}/`, authToken }).exec("BEGIN"), /--public-url/);
+  }
   const db = connect({ url, authToken });
   await assert.rejects(db.transaction(() => db.run(insert("never")))(), /--public-url/);
   await assert.rejects(db.run("SAVEPOINT s"), /--public-url/);
   await assert.rejects(db.exec(`${insert("never")}; BEGIN`), /--public-url/);
   await assert.rejects(db.batch(["BEGIN", insert("never")]), /--public-url/);
+  await assert.rejects(db.run(insert("sent without waiting")), /NOT_APPLIED/);
   await db.batch([insert("batch")], "write");
   await db.exec(`BEGIN; ${insert("script")}; COMMIT`);
   await db.run(insert("alone"));
@@ -124,7 +115,7 @@ test("serverless: only transactions are refused where the node cannot tell its U
 for (const route of /** @type {Route[]} */ (["direct", "balancer"])) {
   test(`native, ${route}: no write joins a transaction whose COMMIT and ROLLBACK were lost`, async () => {
     const { url, authToken, rows } = await setUp(route);
-    const db = new Database(url, { authToken });
+    const db = new Database(`${url}?transactions=yes`, { authToken });
     const lastCalls = [() => db.exec(insert("earlier")), () => db.prepare(insert("earlier")).run(), () => {}];
     if (route === "direct") lastCalls.push(() => db.prepare("SELECT 1").get());
     for (const last of lastCalls) {
@@ -143,7 +134,7 @@ for (const route of /** @type {Route[]} */ (["direct", "balancer"])) {
 for (const route of /** @type {Route[]} */ ([...open, "hiding proxy"])) {
   test(`native, ${route}: no sound transaction is refused`, async () => {
     const { url, authToken, rows } = await setUp(route);
-    const db = new Database(url, { authToken });
+    const db = new Database(`${url}?transactions=yes`, { authToken });
     const many = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT i FROM n";
     for (let i = 0; i < 100; i++) {
       db.transaction(() => {
@@ -158,7 +149,7 @@ for (const route of /** @type {Route[]} */ ([...open, "hiding proxy"])) {
 
 test("native: a statement that would close its stream in a transaction is refused", async () => {
   const { url, authToken, rows } = await setUp("proxy");
-  const db = new Database(url, { authToken });
+  const db = new Database(`${url}?transactions=yes`, { authToken });
   const early = db.prepare("INSERT INTO t VALUES (?)");
   assert.throws(db.transaction(() => [1, 2].forEach((n) => early.run([n]))), /Prepare a statement after BEGIN/);
   assert.throws(() => db.exec("SAVEPOINT s"), /SQLITE_MISUSE/);
@@ -171,23 +162,25 @@ test("native: a statement that would close its stream in a transaction is refuse
   assert.deepEqual(await rows(), ["alone"]);
 });
 
-test("native: a COMMIT that fails leaves its transaction open, as in SQLite", async () => {
+test("native: nothing goes on in a transaction whose COMMIT has failed", async () => {
   const { url, authToken, rows } = await setUp("proxy");
-  const db = new Database(url, { authToken });
+  const db = new Database(`${url}?transactions=yes`, { authToken });
   assert.throws(db.transaction(() => db.exec("INSERT INTO child VALUES (1)")), /FOREIGN KEY/);
   for (const end of ["ROLLBACK", "COMMIT"]) {
     db.exec("BEGIN; INSERT INTO child VALUES (1)");
     assert.throws(() => db.exec("COMMIT"), /FOREIGN KEY/);
-    db.exec(`INSERT INTO parent VALUES (1); ${insert(end)}`);
-    db.exec(end);
+    assert.throws(() => db.exec("INSERT INTO parent VALUES (1)"), /SQLITE_ABORT/);
+    if (end === "ROLLBACK") db.exec(end);
+    else assert.throws(() => db.exec(end), /SQLITE_ABORT/);
     assert.equal(db.inTransaction, false);
+    db.exec(insert(end));
   }
-  assert.deepEqual(await rows(), ["COMMIT"]);
+  assert.deepEqual(await rows(), ["ROLLBACK", "COMMIT"]);
 });
 
 test("native: a script that fails ahead of its COMMIT leaves the client in no transaction", async () => {
   const { url, authToken, rows } = await setUp("proxy");
-  const db = new Database(url, { authToken });
+  const db = new Database(`${url}?transactions=yes`, { authToken });
   assert.throws(() => db.exec(`BEGIN; ${insert("lost")}; INSERT INTO missing VALUES (1); COMMIT`), /no such table/);
   assert.equal(db.inTransaction, false);
   db.exec("BEGIN");
@@ -199,7 +192,7 @@ test("native: a script that fails ahead of its COMMIT leaves the client in no tr
 
 test("native: infinity is an error, and its write is undone", async () => {
   const { url, authToken, other, rows } = await setUp("proxy");
-  const db = new Database(url, { authToken });
+  const db = new Database(`${url}?transactions=yes`, { authToken });
   for (const how of ["run", "get", "all"]) {
     const write = db.prepare("INSERT INTO t VALUES (1), (-1e308 * 10) RETURNING a");
     assert.throws(() => write[how](), /SQLITE_MISMATCH.*infinite/);
@@ -260,6 +253,7 @@ test("what is sent behind a refused BEGIN does not run", async (t) => {
   await Promise.all(refusals).finally(() => clearInterval(busy));
   await holder.rollback(); // nothing else keeps the rest from running now
   await Promise.all(rest);
-  await waits.run(insert("sound"));
+  await assert.rejects(waits.run(insert("blind")), /NOT_APPLIED/);
+  await waits.transaction(() => waits.run(insert("sound")))();
   assert.deepEqual(await rows(), ["sound"]);
 });

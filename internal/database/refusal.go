@@ -1,0 +1,120 @@
+package database
+
+import "github.com/flotilla-db/flotilla/internal/hrana"
+
+// A node that fails a call as a whole has only its baton and its text. It leaves a mark on the baton, from which
+// the next leader takes the stream's ending: see belief.go.
+
+// A stake is what the client had before the call.
+type stake uint8
+
+const (
+	noStake  stake = iota
+	doomed         // a transaction that has written nothing, and never will
+	askable        // one that has committed, or may have
+	confused       // the ending is mixed
+
+	stakes
+)
+
+// A move is what the call was to do about that.
+type move uint8
+
+const (
+	goesOn     move = iota
+	mayEnd          // it has a RELEASE, or a COMMIT or ROLLBACK under a condition
+	endsLater       // it has a COMMIT or a ROLLBACK, behind other statements
+	endsAtOnce      // it starts with one
+	abandons        // see [stream.abandons]
+	// The others have a transaction of their own.
+	opens       // it starts one, and leaves it open
+	wraps       // it has a whole one, and was not run
+	wrapped     // the same, but it may have run
+	reopens     // it has more than one, leaves the last open, and was not run
+	mayReopened // the same, but it may have run
+
+	moves
+)
+
+// refusals has the mark. Where it has none, the baton keeps its own, or else gets a gap.
+var refusals = [stakes][moves]mark{
+	noStake: {opens: asUnbegun, wrapped: asUntold, reopens: asUnbegun, mayReopened: asMixed},
+	doomed: {
+		endsLater: asLost, endsAtOnce: asOver, abandons: asOver,
+		opens: asUnbegun, wraps: asLost, wrapped: asMixed, reopens: asUnbegun, mayReopened: asMixed,
+	},
+	askable: {
+		mayEnd: inDoubt, endsLater: inDoubt, endsAtOnce: inDoubt, abandons: abandoned,
+		opens: asUnbegun, wraps: asMixed, wrapped: asMixed, reopens: asMixed, mayReopened: asMixed,
+	},
+	confused: {endsAtOnce: asUntold, abandons: asUntold, opens: asUnbegun},
+}
+
+func (s *stream) stake() stake {
+	switch {
+	case s.step.commitRow != 0 || s.ended == committed:
+		return askable
+	case s.ended == mixed:
+		return confused
+	case s.step.txn != 0 || s.ended.believed() || s.ended == barred:
+		return doomed
+	}
+	return noStake
+}
+
+func (s *stream) move(p *hrana.Pipeline, i Intent, mayHaveRun bool) move {
+	m := goesOn
+	switch {
+	case s.abandons(p):
+		m = abandons
+	case i.Opens && !i.ends && (i.Begins() || s.stake() < askable):
+		m = opens
+	case i.Opens && mayHaveRun:
+		m = mayReopened
+	case i.Opens:
+		m = reopens
+	case i.hasOwn && mayHaveRun:
+		m = wrapped
+	case i.hasOwn:
+		m = wraps
+	case isEnd(i.First):
+		m = endsAtOnce
+	case i.ends:
+		m = endsLater
+	case i.MayEnd:
+		m = mayEnd
+	}
+	return m
+}
+
+// markForRefusal returns the mark to go on with. had is the baton's, as [stream.takeMark] has left it.
+func (s *stream) markForRefusal(m move, had mark, c *Call) mark {
+	switch next := refusals[s.stake()][m]; {
+	case next == asLost && s.step.txn == 0: // it has an ending already
+	case next == asUnbegun && s.client.awaitsBegin():
+	case c.barred && !s.client.awaitsBegin():
+		return asBarred
+	case c.OldNodes && next == asMixed && s.stake() == askable:
+		return max(had, inDoubt)
+	case c.OldNodes && next == asMixed:
+		return asUnbegun
+	case c.OldNodes && next == asUntold:
+	case next > movedOn:
+		return next
+	default:
+		had = max(had, next)
+	}
+	return max(had, gap)
+}
+
+// asksOutcome reports whether the answer to a call tells the client how a transaction has ended
+// that may have committed.
+func (s *stream) asksOutcome(i Intent) bool {
+	switch {
+	case i.Begins():
+		return false
+	case s.stake() == askable:
+		return i.MayEnd || s.mark >= inDoubt || s.ended == committed
+	}
+	return i.MayEnd && (s.ended == mixed || s.ended == untold)
+}

@@ -1,0 +1,91 @@
+package database
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// A transaction or a PRAGMA ends with its stream, and most libraries end streams unknown to the application. So what
+// a call would leave to a stream that does not last is refused, in the request that asks for it: clients do not look
+// at the answer to a close.
+
+// ErrBeginsInVain refuses a transaction that the end of its stream would roll back.
+var ErrBeginsInVain = &sqlite.Error{Code: "SQLITE_MISUSE",
+	Message: "this begins a transaction and leaves it open on a stream that closes, so its writes would be lost, and " +
+		"later statements would commit one by one. End it with COMMIT, or use the client's transaction(), batch() or Begin(): " +
+		"see Upgrade steps in CHANGELOG.md"}
+
+func errSetsInVain(setting sqlite.Setting) error {
+	return &sqlite.Error{Code: ErrBeginsInVain.Code, Message: fmt.Sprintf(
+		"%s would end with its stream, before the statements that it is meant for. Send them together in one script, or "+
+			`use migrate(); give drizzle-kit dialect "turso": see Upgrade steps in CHANGELOG.md`, setting)}
+}
+
+// lastMark ends the body of a Socket call after which its stream is closed.
+const lastMark = `,"last":true}`
+
+// MarkLast says so of a body.
+func MarkLast(body []byte) []byte { return append(body[:len(body)-1], lastMark...) }
+
+// Lingers reports whether the call leaves its stream something that only a later call could use.
+func (i Intent) Lingers() bool { return i.Opens || i.unused != [len(i.unused)]position{} }
+
+func (i *Intent) followSettings(verb sqlite.Verb, head []byte) {
+	if verb != sqlite.Other && i.unused == [len(i.unused)]position{} {
+		return
+	}
+	for n, setting := range sqlite.Settings {
+		switch setting.BearingOf(verb, head) {
+		case sqlite.Sets:
+			i.unused[n] = i.at
+		case sqlite.Settles:
+			i.unused[n] = position{}
+		}
+	}
+}
+
+// foresee returns the call's intent as far as it is in vain.
+func (x *executor) foresee() Intent {
+	closes := x.pipeline.Closes() || x.call.marked(lastMark)
+	pooled := x.stream.client.closesUnseen(&x.pipeline)
+	if x.call.System || !closes && !pooled && !x.stream.client.dropsStreams() {
+		return Intent{}
+	}
+	i := x.stream.intent(&x.pipeline)
+	if !closes && !pooled && i.open { // its stream lasts as long as that transaction
+		return Intent{}
+	}
+	i.Opens = i.Opens && (x.txn == nil || i.MayEnd) // or else SQLite refuses its BEGIN
+	return i
+}
+
+// refuseInVain comes before a request runs.
+func (x *executor) refuseInVain(r *hrana.Request) error {
+	// Single statements that only read are a sound use of such a transaction: see writesInVain.
+	if i := &x.vain; i.Opens && i.opened.request == x.at.request &&
+		(i.opensLast || r.Type == hrana.Sequence || x.stream.client != AnyClient) {
+		return ErrBeginsInVain
+	}
+	for n, at := range x.vain.unused {
+		if at.request != x.at.request {
+			continue
+		}
+		inTxn := !x.conn.Autocommit()
+		if matters, err := x.conn.Matters(sqlite.Settings[n]); err != nil {
+			return x.settleAside(inTxn, err)
+		} else if matters {
+			return errSetsInVain(sqlite.Settings[n])
+		}
+	}
+	return nil
+}
+
+// writesInVain reports whether a statement would write in a transaction that nothing is going to commit.
+func (x *executor) writesInVain(s *sqlite.Stmt) bool {
+	from := x.vain.opened
+	return x.vain.Opens && !s.ReadOnly() && !s.IsExplain() && !x.conn.Autocommit() && !x.readOnly() &&
+		cmp.Or(x.at.request-from.request, x.at.step-from.step) > 0
+}
