@@ -34,6 +34,7 @@ func (m *Members) Adopt(t *topology.Topology) {
 		return
 	}
 	if n := t.Node(m.Self.Name); n == nil || n.Joined == v.Self.Joined {
+		m.noteForgotten(v, t)
 		m.install(t)
 		return
 	}
@@ -47,6 +48,7 @@ func (m *Members) Adopt(t *topology.Topology) {
 // Run fetches newer versions and records them, until the node is removed.
 func (m *Members) Run(ctx context.Context) error {
 	go m.gossip(ctx)
+	go m.outrunForks(ctx)
 	recorded := m.restored
 	var honoured []topology.Identity
 	var rootIndex uint64
@@ -67,8 +69,12 @@ func (m *Members) Run(ctx context.Context) error {
 		if m.Upkeep.Note("announcing this node's addresses", unlisted); unlisted != nil {
 			pause = time.Second
 		}
+		untold := m.restoreForgotten(ctx) // until then, the old record is what remembers them
+		if m.Upkeep.Note("restoring revocations that only this node knows", untold); untold != nil {
+			pause = time.Second
+		}
 		v := m.View()
-		if v.Version > recorded {
+		if v.Version > recorded && (m.forgotten.Load() == nil || v.Removed()) {
 			// A full disk must not stop the node: an old record only makes a restart ask around.
 			err := m.save()
 			if m.Upkeep.Note("saving the list of nodes", err); err != nil {

@@ -10,12 +10,13 @@ import (
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 )
 
 // DeletionsFile holds every deletion that the node has heard of, in 32 MB for a million. None makes way, since
 // a disk that is restored may bring back a copy of any age. Each has a slot with a checksum, so a torn write
 // or rot can lose some but make none up. Readers take the slots in any order.
-const DeletionsFile = "deletions"
+const DeletionsFile = datadir.Deletions
 
 const (
 	// SpareDeletions is how many more it keeps room for, since databases are deleted most of all when the

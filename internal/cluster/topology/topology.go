@@ -46,6 +46,8 @@ type Topology struct {
 	Revoked auth.Revoked `json:"revoked,omitzero"`
 	// Disowned are the identities that operators have gone on without. They never vote again.
 	Disowned []Identity `json:"disowned,omitempty"`
+	// Confirmed has the last confirmation of each node's disk that the version has leapt for.
+	Confirmed map[string]uint64 `json:"confirmed,omitempty"`
 	// Founding is a digest of the --init that the cluster was founded with. Older ones have none.
 	Founding string `json:"founding,omitempty"`
 	// Migrations changes with the released migrations, so that no cell has to poll the root for them.

@@ -309,6 +309,11 @@ func (d *Dir) retireInto(set int, reason string, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	if IsForked(reason) {
+		if err := d.fs.Rename(Deletions, path.Join(setDir(set), Deletions)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	// The old log must not come back beside the next identity's files.
 	if err := d.syncDirs(setDir(set), "."); err != nil {
 		return err

@@ -32,6 +32,8 @@ const (
 	Standing = "standing"
 	// Witnessed says how far the identity that retired last had seen its peers get.
 	Witnessed = "witnessed"
+	// Deletions is the control plane's memory of deleted groups. It is set aside with a history that was given up.
+	Deletions = "deletions"
 
 	// Outlines is the log's cache for quick starts. It is among the temporary files, so that a build which
 	// does not know it deletes it.

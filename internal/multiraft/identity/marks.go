@@ -38,6 +38,14 @@ func (ms *marks) add() {
 	ms.s.changed = true
 }
 
+// Confirmation returns the boot of the disk's last mark, or zero, and whether that is this boot.
+func (s *Self) Confirmation() (boot uint64, current bool) {
+	if own := s.marks.own; len(own) > 0 {
+		boot = own[len(own)-1].Boot
+	}
+	return boot, boot == s.boot
+}
+
 func hasMark(marks []witness.Mark, m witness.Mark) bool {
 	return slices.ContainsFunc(marks, func(other witness.Mark) bool { return other.Standing == m.Standing })
 }
