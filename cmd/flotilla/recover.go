@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -179,15 +178,7 @@ func exportState(ctx context.Context, a *backup.Archive, name string, at backup.
 	if err != nil {
 		return mark, err
 	}
-	if dir, err = os.MkdirTemp(dir, ".flotilla-restore-"); err != nil {
-		return mark, err
-	}
-	defer os.RemoveAll(dir)
-	temp, err := disk.NewOS(dir)
-	if err != nil {
-		return mark, err
-	}
-	f, err := temp.Open("file", disk.Create)
+	f, err := disk.NewTemp(dir)
 	if err != nil {
 		return mark, err
 	}

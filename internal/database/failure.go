@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/database/spool"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -67,6 +68,8 @@ func shortage(err error) (Reply, bool) {
 		return notApplied(noMemory), true
 	case errors.Is(err, spool.ErrTooMany):
 		return notApplied(spool.ErrTooMany.Error() + "; retry after a pause"), true
+	case errors.Is(err, disk.ErrRot):
+		return notApplied(disk.ErrRot.Error() + "; retry, and have the disk of the database's leader checked"), true
 	case errors.Is(err, sqlite.ErrTempFile), errors.Is(err, pages.ErrScratch):
 		return notApplied(noTempSpace), true
 	case err == errStarved:

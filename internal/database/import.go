@@ -7,13 +7,12 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/spent"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
@@ -36,17 +35,18 @@ const maxImportedKeys = 5_000_000
 // CheckImport checks a file from outside, and makes it fit to be a replica. It takes whatever SQL
 // can have made of a database here. It returns an *ImportError if the fault is the file's. It does
 // not sync the file. A checkTime of zero is the default.
-func CheckImport(path string, checkTime time.Duration) error {
-	f, err := openImport(path)
+func CheckImport(f *disk.Temp, checkTime time.Duration) error {
+	err := checkImport(importFile{f}, checkTime)
+	return cmp.Or(f.Err(), err) // rot on this disk is no fault of the file's
+}
+
+func checkImport(f importFile, checkTime time.Duration) error {
+	received := f.Size()
+	size, err := removeChecksum(f)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	size, err := removeChecksum(f.File, f.size)
-	if err != nil {
-		return err
-	}
-	if err := checkHeader(f.File, size); err != nil {
+	if err := checkHeader(f, size); err != nil {
 		return err
 	}
 	limit := cmp.Or(checkTime, DefaultImportCheckTime) + time.Duration(size)*importTimePerByte
@@ -55,7 +55,7 @@ func CheckImport(path string, checkTime time.Duration) error {
 		thread := lockThread()
 		defer thread.release()
 		thread.lowerIfBusy(writerNiceness)
-		outcome <- checkContent(&importFile{f.File, size}, filepath.Dir(path), limit, size < f.size)
+		outcome <- checkContent(f, f.Dir, limit, size < received)
 	}()
 	if err = <-outcome; err == schema.ErrSlowCheck {
 		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
@@ -72,8 +72,8 @@ func CheckImport(path string, checkTime time.Duration) error {
 }
 
 // removeChecksum checks that of an export, and returns the size of the database itself.
-func removeChecksum(f *os.File, size int64) (int64, error) {
-	size, err := trailer.Check(f, size)
+func removeChecksum(f sqlite.File) (int64, error) {
+	size, err := trailer.Check(f, f.Size())
 	if errors.Is(err, trailer.ErrDamaged) {
 		return 0, &ImportError{err.Error() + "; import another copy, or take this one as it is " +
 			"after sqlite3 FILE VACUUM"}
@@ -84,51 +84,23 @@ func removeChecksum(f *os.File, size int64) (int64, error) {
 }
 
 // EditImport runs SQL with System access on a file that CheckImport has passed.
-func EditImport(path string, edit func(*sqlite.Conn) error) (err error) {
+func EditImport(f *disk.Temp, edit func(*sqlite.Conn) error) (err error) {
 	defer sqlite.Contain(&err)
-	f, err := openImport(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	o := FileOptions(filepath.Dir(path))
-	return asSystem(f, o, DefaultImportCheckTime, edit)
+	err = asSystem(importFile{f}, FileOptions(f.Dir), DefaultImportCheckTime, edit)
+	return cmp.Or(f.Err(), err)
 }
 
 // An importFile is a sqlite.File.
-type importFile struct {
-	*os.File
-	size int64
-}
+type importFile struct{ *disk.Temp }
 
-func openImport(path string) (*importFile, error) {
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return nil, err
-	}
-	info, err := f.Stat()
-	if err != nil {
-		f.Close()
-		return nil, err
-	}
-	return &importFile{f, info.Size()}, nil
-}
-
-func (f *importFile) Size() int64 { return f.size }
-
-func (f *importFile) WriteAt(p []byte, offset int64) (int, error) {
-	f.size = max(f.size, offset+int64(len(p)))
-	return f.File.WriteAt(p, offset)
-}
-
-func (f *importFile) Truncate(size int64) error {
-	f.size = size
-	return f.File.Truncate(size)
+func (f importFile) Size() int64 {
+	size, _ := f.Temp.Size() // which is kept in memory
+	return size
 }
 
 // checkHeader also turns a file in WAL mode into one with a rollback journal. SQLite would send
 // its writes to another file.
-func checkHeader(f *os.File, size int64) error {
+func checkHeader(f sqlite.File, size int64) error {
 	const (
 		magic          = "SQLite format 3\x00"
 		versionsOffset = 18

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -30,13 +31,32 @@ func foreignFile(tb testing.TB, sql string) []byte {
 	return file
 }
 
+// openTemp has a file stand in for a temporary one.
+func openTemp(tb testing.TB, path string) *disk.Temp {
+	tb.Helper()
+	dir, err := disk.NewOS(filepath.Dir(path))
+	if err != nil {
+		tb.Fatal(err)
+	}
+	f, err := dir.Open(filepath.Base(path), disk.Existing)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(func() { f.Close() })
+	checked, err := disk.Check(f)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return &disk.Temp{Checked: checked, Dir: filepath.Dir(path)}
+}
+
 // imported checks a file, and returns it as it would be replicated.
 func imported(tb testing.TB, file []byte) ([]byte, error) {
 	path := filepath.Join(tb.TempDir(), "import.db")
 	if err := os.WriteFile(path, file, 0o600); err != nil {
 		tb.Fatal(err)
 	}
-	if err := CheckImport(path, 0); err != nil {
+	if err := CheckImport(openTemp(tb, path), 0); err != nil {
 		if _, ok := errors.AsType[*ImportError](err); !ok {
 			tb.Fatalf("not blamed on the file: %v", err)
 		}
@@ -317,7 +337,7 @@ func TestDamageIsFoundUnderAnIndexThatIsSlowToCheck(t *testing.T) {
 	if err := os.WriteFile(path, bytes.Replace(file, []byte("needle"), []byte("noodle"), 1), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if CheckImport(path, time.Second) == nil {
+	if CheckImport(openTemp(t, path), time.Second) == nil {
 		t.Error("a row that its index does not have was imported")
 	}
 }
@@ -398,7 +418,7 @@ func TestAStoredColumnThatIsSlowToCheckIsNotTakenUnseen(t *testing.T) {
 	if err := os.WriteFile(path, file, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if CheckImport(path, time.Second) == nil {
+	if CheckImport(openTemp(t, path), time.Second) == nil {
 		t.Error("it was imported")
 	}
 }

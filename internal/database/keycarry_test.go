@@ -25,7 +25,7 @@ func TestARestoredFileKnowsEveryKeyButOnlyItsOwnResults(t *testing.T) {
 		}
 	}
 	with := func(path string, use func(*keyTable)) {
-		ok(EditImport(path, func(conn *sqlite.Conn) error {
+		ok(EditImport(openTemp(t, path), func(conn *sqlite.Conn) error {
 			k := &keyTable{m: m, head: head, conn: conn, maxSize: 1 << 30, expireAt: 1 << 60}
 			ok(k.open())
 			use(k)

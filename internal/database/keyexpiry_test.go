@@ -305,7 +305,7 @@ func busyDay(tb testing.TB, rate int) []byte {
 	path := filepath.Join(tb.TempDir(), "day.db")
 	err := os.WriteFile(path, foreignFile(tb, ledger), 0o600)
 	if err == nil {
-		err = EditImport(path, func(conn *sqlite.Conn) (err error) {
+		err = EditImport(openTemp(tb, path), func(conn *sqlite.Conn) (err error) {
 			set, batch := spent.New((&keyTable{conn: conn}).query), make([]spent.Fingerprint, 0, 240)
 			for i := 0; i < rate*86400 && err == nil; i++ {
 				hash := xxh3.HashString128(fmt.Sprint(i))

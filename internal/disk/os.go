@@ -187,13 +187,6 @@ type osFile struct {
 	blind atomic.Bool
 }
 
-// Filler returns a writer that fills an empty file, and takes no more of the disk than it is given.
-func Filler(f *os.File) io.Writer {
-	file := &osFile{File: f, fd: f.Fd()}
-	file.exact = file.overallocates()
-	return io.NewOffsetWriter(file, 0)
-}
-
 func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -63,20 +63,22 @@ func TestAGrowingFileTakesOnlyItsSizeOnXFS(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer staged.Close()
-	upload, err := os.Create(filepath.Join(root, "upload"))
+	upload, err := NewTemp(root)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer upload.Close()
 	const piece, size = 256 << 10, 17 << 20
-	for name, to := range map[string]io.Writer{"staged": io.NewOffsetWriter(staged, 0), "upload": Filler(upload)} {
+	descriptors := map[File]uintptr{staged: staged.(*osFile).fd, upload: upload.File.(*osFile).fd}
+	for name, f := range map[string]File{"staged": staged, "upload": upload} {
+		to := io.NewOffsetWriter(f, 0)
 		for range size / piece {
 			if _, err := to.Write(make([]byte, piece)); err != nil {
 				t.Fatal(err)
 			}
 		}
 		var st unix.Stat_t
-		if err := unix.Stat(filepath.Join(root, name), &st); err != nil || st.Size != size || st.Blocks*512 > size+1<<20 {
+		if err := unix.Fstat(int(descriptors[f]), &st); err != nil || st.Size != size || st.Blocks*512 > size+1<<20 {
 			t.Errorf("%s has %d bytes, and takes %d: %v", name, st.Size, st.Blocks*512, err)
 		}
 	}

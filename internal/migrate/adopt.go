@@ -13,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -212,14 +213,14 @@ func (m *Migrator) failedAt(ctx context.Context, r record, refusals int, spared 
 // Admit prepares the checked file of an import, so that it will get no migration a second time, or
 // refuses it. Once the database has caught up, ran returns the migrations that this took, or nil if
 // it does not say.
-func (m *Migrator) Admit(ctx context.Context, name, path string, past cluster.Past) (
+func (m *Migrator) Admit(ctx context.Context, name string, f *disk.Temp, past cluster.Past) (
 	ran func(context.Context) []string, err error) {
 	var had []string
 	ran = func(ctx context.Context) []string {
 		has, _ := within(ctx, func(ctx context.Context) ([]string, error) { return m.Applied(ctx, name) })
 		return slices.DeleteFunc(has, func(name string) bool { return slices.Contains(had, name) })
 	}
-	err = database.EditImport(path, func(file *sqlite.Conn) error {
+	err = database.EditImport(f, func(file *sqlite.Conn) error {
 		tables := 0
 		ledger, err := ledgerOf(file)
 		err = cmp.Or(err, file.Query(listTables, nil, func(*sqlite.Stmt) { tables++ }))

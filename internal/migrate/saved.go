@@ -4,12 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -144,15 +144,15 @@ func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage) 
 }
 
 // Pending returns the released migrations that a file, which has been a database, would get under a name.
-func (m *Migrator) Pending(ctx context.Context, name, path string) (pending []string, _ error) {
+func (m *Migrator) Pending(ctx context.Context, name string, f *disk.Temp) (pending []string, _ error) {
 	c, err := m.store.read(ctx)
 	if err != nil || c.holds(name) || len(c.released()) == 0 {
 		return nil, err
 	}
 	var ledger map[string]string
-	info, err := os.Stat(path)
-	if err == nil && info.Size() > 0 {
-		err = database.EditImport(path, func(file *sqlite.Conn) (err error) {
+	size, err := f.Size()
+	if err == nil && size > 0 {
+		err = database.EditImport(f, func(file *sqlite.Conn) (err error) {
 			ledger, err = ledgerOf(file)
 			return err
 		})

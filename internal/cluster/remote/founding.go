@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -13,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
@@ -45,18 +45,17 @@ type Founding struct {
 }
 
 // Found founds a group on the sites. The first is to lead, and so is asked last.
-func (g *Groups) Found(ctx context.Context, f Founding, sites []Site, file *os.File) error {
+func (g *Groups) Found(ctx context.Context, f Founding, sites []Site, file *disk.Temp) error {
 	for i, s := range sites {
 		f.Config.Members = append(f.Config.Members,
 			multiraft.Member{Replica: uint64(i + 1), Node: s.Node, Incarnation: s.Incarnation})
 	}
 	var size int64
 	if file != nil {
-		info, err := file.Stat()
-		if err != nil {
+		var err error
+		if size, err = file.Size(); err != nil {
 			return err
 		}
-		size = info.Size()
 	}
 	f.Size = size
 	// Nodes of other cells are not watched, so a silent one is noticed only by this limit.

@@ -2,11 +2,9 @@ package restore
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -191,7 +189,7 @@ func (a *reader) settings(ctx context.Context, h *backup.History) (multiraft.Set
 
 // checkMigrations refuses a state that would get a migration unasked, which may be the very mistake.
 func (b *Backup) checkMigrations(ctx context.Context, q Rewind, f *scratch) error {
-	pending, err := b.o.Migrations.Pending(ctx, q.Name, f.path)
+	pending, err := b.o.Migrations.Pending(ctx, q.Name, f.Temp)
 	if err != nil {
 		return err
 	}
@@ -232,8 +230,7 @@ func (b *Backup) create(ctx context.Context, name string, f *scratch, settings m
 
 // A scratch is a temporary file that leaves the tenants their room on the disk.
 type scratch struct {
-	disk.File
-	path string
+	*disk.Temp
 	room io.Writer
 }
 
@@ -241,7 +238,7 @@ func (s *scratch) WriteAt(p []byte, off int64) (int, error) {
 	if _, err := s.room.Write(p); err != nil {
 		return 0, err
 	}
-	return s.File.WriteAt(p, off)
+	return s.Temp.WriteAt(p, off)
 }
 
 func (b *Backup) withFile(ctx context.Context, use func(*scratch) error) error {
@@ -249,16 +246,10 @@ func (b *Backup) withFile(ctx context.Context, use func(*scratch) error) error {
 		return err
 	}
 	defer b.restores.Free()
-	temp, err := disk.NewOS(b.o.TempDir)
+	f, err := disk.NewTemp(b.o.TempDir)
 	if err != nil {
 		return unreadable(err)
 	}
-	name := "restore-" + rand.Text()
-	f, err := temp.Open(name, disk.Create)
-	if err != nil {
-		return unreadable(err)
-	}
-	defer temp.RemoveAll(name)
 	defer f.Close()
-	return use(&scratch{f, filepath.Join(b.o.TempDir, name), b.space.Spool(io.Discard)})
+	return use(&scratch{f, b.space.Spool(io.Discard)})
 }

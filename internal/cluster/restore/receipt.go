@@ -69,7 +69,7 @@ func (b *Backup) writeReceipt(f *scratch, replaced sqlite.Source, r receipt) err
 		return err
 	}
 	return b.inspect(replaced, func(now *sqlite.Conn) error {
-		return database.EditImport(f.path, func(file *sqlite.Conn) error {
+		return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
 			return errors.Join(
 				file.Query("BEGIN", nil, nil),
 				database.CarryKeys(now, file),

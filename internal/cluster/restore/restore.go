@@ -82,7 +82,7 @@ type Migrations interface {
 	InstallHolds(ctx context.Context, saved json.RawMessage) error
 	InstallMigrations(ctx context.Context, saved json.RawMessage) error
 	// Pending returns the migrations that a file would get under a name.
-	Pending(ctx context.Context, name, path string) ([]string, error)
+	Pending(ctx context.Context, name string, f *disk.Temp) ([]string, error)
 	CatchUp(ctx context.Context, name string)
 	// These are for undoing a migration.
 	UseBookmarks(func(context.Context, directory.Entry) (string, error))

@@ -35,11 +35,11 @@ const (
 // abandons. No file has the name until its node knows that it is published.
 type creation struct {
 	*Tenants
-	entry directory.Entry         // the reservation
-	sites []remote.Site           // where replicas of entry.Group may exist
-	file  *os.File                // nil for an empty database
-	admit func(path string) error // has the last word on the file; may be nil
-	ids   []uint64                // every group id that it drew
+	entry directory.Entry        // the reservation
+	sites []remote.Site          // where replicas of entry.Group may exist
+	file  *disk.Temp             // nil for an empty database
+	admit func(*disk.Temp) error // has the last word on the file; may be nil
+	ids   []uint64               // every group id that it drew
 	// restored is set if the file has been a database of Flotilla's, and has the settings to give it.
 	restored *multiraft.Settings
 }
@@ -51,7 +51,7 @@ func (t *Tenants) Create(ctx context.Context, db Ref, file io.Reader) (address s
 	return t.create(ctx, db, file, nil)
 }
 
-func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader, admit func(path string) error) (
+func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader, admit func(*disk.Temp) error) (
 	address string, _ error) {
 	if err := t.groups.CheckName(db.Name); err != nil {
 		return "", err
@@ -127,7 +127,6 @@ func (cr *creation) close() {
 	}
 	if cr.file != nil {
 		cr.file.Close()
-		os.Remove(cr.file.Name())
 	}
 }
 
@@ -158,10 +157,10 @@ func (cr *creation) receive(file io.Reader) (err error) {
 	if file == nil {
 		return nil
 	}
-	if cr.file, err = os.CreateTemp(cr.tempDir, "import-"); err != nil {
+	if cr.file, err = disk.NewTemp(cr.tempDir); err != nil {
 		return systemsql.Harmless(err)
 	}
-	_, err = io.Copy(cr.space.Spool(disk.Filler(cr.file)), file)
+	_, err = io.Copy(cr.space.Spool(io.NewOffsetWriter(cr.file, 0)), file)
 	if _, local := errors.AsType[*os.PathError](err); local || errors.Is(err, multiraft.ErrDiskFull) {
 		return systemsql.Harmless(err)
 	}
@@ -171,13 +170,13 @@ func (cr *creation) receive(file io.Reader) (err error) {
 	if cr.restored != nil {
 		return nil
 	}
-	err = database.CheckImport(cr.file.Name(), cr.checkTime)
+	err = database.CheckImport(cr.file, cr.checkTime)
 	if _, bad := errors.AsType[*database.ImportError](err); bad {
 		return fmt.Errorf("%w file: %w", outcome.ErrInvalid, err)
 	} else if err != nil || cr.admit == nil {
 		return systemsql.Harmless(err)
 	}
-	return cr.admit(cr.file.Name())
+	return cr.admit(cr.file)
 }
 
 // found makes the replicas. A node is asked only once for a group, so after a failure it starts
@@ -185,6 +184,9 @@ func (cr *creation) receive(file io.Reader) (err error) {
 func (cr *creation) found(ctx context.Context) error {
 	for run := 1; ; run++ {
 		err := cr.foundOnce(ctx)
+		if cr.file != nil && cr.file.Err() != nil {
+			return cr.file.Err() // which other nodes would meet too
+		}
 		if err == nil || run == foundingRuns ||
 			!work.Sleep(ctx, time.Duration(run)*100*time.Millisecond) {
 			return err

@@ -7,6 +7,7 @@ import (
 	"net/url"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 // A Past is what the sender of a file says of the migrations that it has had.
@@ -40,9 +41,9 @@ func (p Past) Query() url.Values {
 
 // Migrations is the part of a node that keeps imported databases from getting a migration twice.
 type Migrations interface {
-	// Admit changes the checked file at path as need be, or refuses it. Once the database has caught
+	// Admit changes the checked file as need be, or refuses it. Once the database has caught
 	// up, ran returns the migrations that this took.
-	Admit(ctx context.Context, name, path string, past Past) (
+	Admit(ctx context.Context, name string, f *disk.Temp, past Past) (
 		ran func(context.Context) []string, _ error)
 }
 
@@ -54,9 +55,9 @@ func (t *Tenants) OnImport(m Migrations) { t.migrations = m }
 func (t *Tenants) Import(ctx context.Context, db Ref, file io.Reader, past Past) (
 	address string, migrations []string, err error) {
 	var ran func(context.Context) []string
-	address, err = t.create(ctx, db, file, func(path string) (err error) {
+	address, err = t.create(ctx, db, file, func(f *disk.Temp) (err error) {
 		if t.migrations != nil {
-			ran, err = t.migrations.Admit(ctx, db.Name, path, past)
+			ran, err = t.migrations.Admit(ctx, db.Name, f, past)
 		}
 		return err
 	})
