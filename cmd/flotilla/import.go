@@ -203,7 +203,8 @@ func (im *importer) restoreHold(ctx context.Context, name string) error {
 	if _, err := im.Describe(ctx, name); !client.NotFound(err) {
 		return err
 	}
-	return im.HoldMigrations(ctx, name)
+	_, err := im.HoldMigrations(ctx, name)
+	return err
 }
 
 // restoreBareHolds restores those of the names that have no file among names, which are sorted.

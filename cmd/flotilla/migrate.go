@@ -178,19 +178,20 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 
 func (m *migrator) runWithdraw(ctx context.Context) error {
 	name := migrate.NameOf(m.withdraw)
-	if err := m.WithdrawMigration(ctx, name); err != nil {
+	done, err := m.WithdrawMigration(ctx, name)
+	if err != nil {
 		return err
 	}
-	return m.report(named{name}, "Withdrew %s. No further database starts it; those that have "+
-		"it, or are running it, keep it. Later migrations go on without it.", name)
+	return m.reportTakenAway(done, "Withdrew "+name+". No further database starts it; those that have "+
+		"it, or are running it, keep it. Later migrations go on without it")
 }
 
 func (m *migrator) runHold(ctx context.Context) error {
-	if err := m.HoldMigrations(ctx, m.hold); err != nil {
+	done, err := m.HoldMigrations(ctx, m.hold)
+	if err != nil {
 		return err
 	}
-	return m.report(named{m.hold},
-		"%s gets no migration until 'flotilla migrate --release %[1]s'.", m.hold)
+	return m.reportTakenAway(done, fmt.Sprintf("%s gets no migration until 'flotilla migrate --release %[1]s'", m.hold))
 }
 
 func (m *migrator) runRelease(ctx context.Context) error {

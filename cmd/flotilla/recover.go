@@ -89,6 +89,8 @@ func (r *remote) showRecovery(recovery restore.Recovery) error {
 		}
 		if db.Problem != "" {
 			problems = append(problems, where+": "+db.Problem)
+		} else if db.NeedsTokens {
+			problems = append(problems, db.Name+" needs new tokens, since it was deleted later")
 		}
 	}
 	text := fmt.Sprintf("Recovered %s of %s from %s.", formatCount(made), plural(recovery.Total, "database"), recovery.From)
@@ -174,7 +176,11 @@ func exportState(ctx context.Context, a *backup.Archive, name string, at backup.
 	if err != nil {
 		return mark, err
 	}
-	h, err := a.Choose(ctx, name, at, view)
+	lives, err := a.Catalog().Lives(ctx, name, view)
+	if err != nil {
+		return mark, err
+	}
+	h, err := a.Catalog().Choose(ctx, name, lives, at)
 	if err != nil {
 		return mark, err
 	}

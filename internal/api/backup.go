@@ -38,7 +38,7 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 		endpoints[pattern] = a.inTime(explainGap(serve))
 	}
 	const listing, deleting = "GET /v1/databases", "DELETE /v1/databases/{database}"
-	list, remove := endpoints[listing], endpoints[deleting]
+	list := endpoints[listing]
 	endpoints[listing] = func(r *http.Request) (int, any, error) {
 		if !asks(r, "deleted") {
 			return list(r)
@@ -48,26 +48,39 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 	}
 	endpoints[deleting] = func(r *http.Request) (int, any, error) {
 		if asks(r, "erase") {
-			return b.erase(r, remove)
+			return b.erase(r)
 		}
-		b.AwaitSaved(r.Context(), r.PathValue("database")) // no log will be left to mend its chain from
-		return remove(r)
+		return command(b.Delete)(r)
 	}
 	for _, pattern := range []string{
 		"DELETE /v1/tokens/{id}", "POST /v1/databases/{database}/revoke", "POST /v1/databases/{database}/suspend",
 	} {
 		if serve := endpoints[pattern]; serve != nil {
-			endpoints[pattern] = b.thenSave(serve)
+			endpoints[pattern] = thenSave(serve, b.accessSaved)
 		}
 	}
 }
 
-// thenSave is for requests that take access away. It answers once the archive has the change, or else with a warning.
-func (b backups) thenSave(serve Endpoint) Endpoint {
+// accessSaved is for requests that take access away.
+func (b backups) accessSaved(r *http.Request) bool {
+	told := b.OutdateFormer(r.Context())
+	return b.AwaitSaved(r.Context(), r.PathValue("database")) && told
+}
+
+// saveRestriction has its say in an endpoint of the migrations, if that keeps one from running.
+func (b backups) saveRestriction(pattern string, serve Endpoint) Endpoint {
+	if b.Backup == nil || pattern != "DELETE /v1/migrations/{name}" && pattern != "PUT /v1/databases/{database}/hold" {
+		return serve
+	}
+	return thenSave(serve, func(r *http.Request) bool { return b.AwaitSaved(r.Context(), "") })
+}
+
+// thenSave is for requests that a recovery must not undo. It answers once the change is saved, or else with a warning.
+func thenSave(serve Endpoint, save func(*http.Request) bool) Endpoint {
 	return func(r *http.Request) (int, any, error) {
 		status, answer, err := serve(r)
 		mayBeInForce := err == nil || errors.Is(err, cluster.ErrUnknown)
-		if !mayBeInForce || b.AwaitSaved(r.Context(), r.PathValue("database")) || err != nil {
+		if !mayBeInForce || save(r) || err != nil {
 			return status, answer, err
 		}
 		fields := map[string]any{"warning": "this is in force, but not in the backup yet, so a recovery would undo it " +
@@ -161,11 +174,12 @@ func (b backups) rekey(r *http.Request) (int, any, error) {
 	return b.status(r)
 }
 
-func (b backups) erase(r *http.Request, remove Endpoint) (int, any, error) {
-	packs, err := b.Erase(r.Context(), r.PathValue("database"), func() error {
-		_, _, err := remove(r)
-		return err
-	})
+func (b backups) erase(r *http.Request) (int, any, error) {
+	db, err := refOf(r)
+	if err != nil {
+		return 0, nil, err
+	}
+	packs, err := b.Erase(r.Context(), db)
 	status := http.StatusOK
 	if packs > 0 {
 		status = http.StatusAccepted

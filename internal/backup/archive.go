@@ -9,6 +9,7 @@
 //	ARCHIVE/lists/GROUP/              what one of the cluster's own databases says: names, migrations
 //	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended
 //	ARCHIVE/erased/HMAC(NAME)-GROUP-  marks that nothing of one is to be kept
+//	ARCHIVE/outdated/                 marks that the cluster has revoked tokens since it left the archive
 //
 // The listing is the only index: an object's name says which part of a history it holds. So nobody
 // coordinates the nodes that write, and these rules suffice:
@@ -54,6 +55,7 @@ var (
 type Archive struct {
 	location store.Location
 	store    store.Store
+	gate     *gate // which all writes to the store pass
 	key      key
 	// run begins the random part of the names that this handle writes.
 	run string
@@ -91,7 +93,8 @@ func Open(ctx context.Context, at store.Location, secret *auth.Secret) (*Archive
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{location: at, store: s, run: random(4)}
+	g := &gate{Store: s}
+	a := &Archive{location: at, store: g, gate: g, run: random(4)}
 	doc, err := a.readKey(ctx, secret)
 	if err != nil {
 		return nil, err

@@ -95,6 +95,8 @@ type Gap struct {
 	// Cause is the object whose loss has made the gap, if that is known.
 	Cause         error
 	Before, After *Mark
+	// Namesake says that Before is a state of an earlier database of the name.
+	Namesake bool
 }
 
 func (g *Gap) Unwrap() error { return ErrNotRestorable }
@@ -105,6 +107,12 @@ func (g *Gap) Error() string {
 		text += fmt.Sprintf(" (%v)", g.Cause)
 	}
 	switch {
+	case g.Namesake && g.Before != nil:
+		if g.After != nil {
+			text += fmt.Sprintf("; the first that it has is %s", g.After)
+		}
+		return fmt.Sprintf("%s; to take the data of an earlier database of that name all the same, give --at %s",
+			text, g.Before.Bookmark)
 	case g.Before != nil && g.After != nil:
 		return fmt.Sprintf("%s; the nearest that it has are %s and %s: ask for one by its bookmark", text, g.Before, g.After)
 	case g.Before != nil:

@@ -25,11 +25,12 @@ func TestACensusLeavesNoDatabaseOutUnawares(t *testing.T) {
 		_, err = a.PutDocument(ctx, Database{Group: 3}, Point{}, Point{Time: (second + 1) * 1e6}, list)
 		must(t, err)
 	}
-	must(t, errors.Join(a.PutEnd(ctx, deleted, Point{Index: 9}), a.PutEnd(ctx, rescued, Point{})))
+	must(t, errors.Join(a.PutEnd(ctx, Epitaph{Database: deleted}, Point{Index: 9, Time: 3e6}),
+		a.PutEnd(ctx, Epitaph{Database: rescued}, Point{Time: 3e6})))
 	must(t, a.sweepLists(ctx, LikelyHorizon(0)))
 	lists, err := a.Lists(ctx, time.Time{})
 	must(t, err)
-	if dbs, _, err := a.Census(ctx, lists, time.Time{}); err != nil || !slices.Equal(dbs, []Database{rescued}) {
+	if dbs, err := a.Catalog().Census(ctx, lists, time.Time{}, new(PackView)); err != nil || !slices.Equal(dbs.Names, []string{"rescued"}) {
 		t.Errorf("the census has %v: %v", dbs, err)
 	}
 	if _, err := a.Lists(ctx, time.Unix(1, 0)); !errors.Is(err, ErrNotRestorable) {
@@ -71,10 +72,10 @@ func TestADeletionOutlastsTheLossOfItsMark(t *testing.T) {
 	must(t, err)
 	db := Database{"brief", 1}
 	_, err = a.PutDocument(ctx, db, Point{}, Point{Time: 1}, []byte(`{"name":"brief"}`))
-	must(t, errors.Join(err, a.PutEnd(ctx, db, Point{Index: 9})))
+	must(t, errors.Join(err, a.PutEnd(ctx, Epitaph{Database: db}, Point{Index: 9, Time: 2})))
 	marks, err := a.marks(ctx, deleted)
 	must(t, errors.Join(err, a.store.Delete(ctx, marks[0].key)))
-	if dbs, _, err := a.Census(ctx, nil, time.Time{}); err != nil || len(dbs) > 0 {
+	if dbs, err := a.Catalog().Census(ctx, nil, time.Time{}, new(PackView)); err != nil || len(dbs.Names) > 0 {
 		t.Errorf("the census has %v: %v", dbs, err)
 	}
 }
@@ -91,10 +92,12 @@ func TestALateUploadDoesNotUndoAnErasure(t *testing.T) {
 		must(t, err)
 	}
 	upload(1)
-	_, err = a.Erase(ctx, db.Name, new(PackView), func(context.Context, Database) (bool, error) { return true, nil })
+	_, err = a.Catalog().MarkErased(ctx, db.Name, nil, new(PackView), func(context.Context, Database) (bool, error) { return true, nil })
 	must(t, err)
 	upload(2)
-	if _, err := a.Choose(ctx, db.Name, At{}, new(PackView)); !errors.Is(err, ErrNoDatabase) {
+	lives, err := a.Catalog().Lives(ctx, db.Name, new(PackView))
+	must(t, err)
+	if _, err := a.Catalog().Choose(ctx, db.Name, lives, At{}); !errors.Is(err, ErrNoDatabase) {
 		t.Errorf("got %v", err)
 	}
 }

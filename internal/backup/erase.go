@@ -23,14 +23,18 @@ func (p *Pack) Holds(groups map[uint64]bool) bool {
 	return len(groups) > 0 && slices.ContainsFunc(p.sections, func(s section) bool { return groups[s.Group] })
 }
 
-// Erase marks each database that has had a name and that gone agrees to, and deletes its objects. It returns
-// how many packs still have changes of theirs, which a regrouping leaves out. It may be repeated.
-func (a *Archive) Erase(ctx context.Context, name string, view *PackView, gone func(context.Context, Database) (bool, error)) (
-	packs int, _ error) {
+func (a Catalog) markErased(ctx context.Context, name digest, group uint64) error {
+	return a.putMark(ctx, erased, name, group, time.Now().UnixMicro(), "")
+}
+
+// MarkErased marks each group that has had a name and that gone agrees to: those that the archive knows, and some more.
+// It returns all that are marked, and may be repeated.
+func (a Catalog) MarkErased(ctx context.Context, name string, more []uint64, view *PackView,
+	gone func(context.Context, Database) (bool, error)) (groups []uint64, _ error) {
 	d := a.nameDigest(name)
 	found, err := a.subgroups(ctx, fmt.Sprintf("db/%x/", d))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for _, p := range view.Packs {
 		for _, s := range p.sections {
@@ -39,38 +43,43 @@ func (a *Archive) Erase(ctx context.Context, name string, view *PackView, gone f
 			}
 		}
 	}
-	groups := map[uint64]bool{}
 	marks, err := a.marks(ctx, erased)
 	for _, e := range marks {
 		if e.name == d {
-			groups[e.Group] = true
+			groups = append(groups, e.Group)
 		}
 	}
-	for _, group := range found {
-		if db := (Database{name, group}); err == nil && !groups[group] {
-			if groups[group], err = gone(ctx, db); groups[group] {
-				err = a.putMark(ctx, erased, db, "")
+	for _, group := range append(found, more...) {
+		if err == nil && !slices.Contains(groups, group) {
+			var ended bool
+			if ended, err = gone(ctx, Database{name, group}); ended {
+				groups, err = append(groups, group), a.markErased(ctx, d, group)
 			}
 		}
 	}
 	if err == nil && len(groups) == 0 {
-		return 0, fmt.Errorf("database %q %w", name, ErrNoDatabase)
+		err = fmt.Errorf("database %q %w", name, ErrNoDatabase)
 	}
-	for group, marked := range groups {
-		if err == nil && marked {
-			err = a.purge(ctx, End{Database: Database{Group: group}, name: d})
-		}
+	return groups, err
+}
+
+// Erase deletes the objects of some groups that are marked. It returns how many packs still have changes of theirs,
+// which a regrouping leaves out.
+func (a Catalog) Erase(ctx context.Context, name string, groups []uint64, view *PackView) (packs int, _ error) {
+	ends, set := make([]End, len(groups)), map[uint64]bool{}
+	for i, group := range groups {
+		ends[i], set[group] = End{Database: Database{Group: group}, name: a.nameDigest(name)}, true
 	}
 	for _, p := range view.Packs {
-		if p.Holds(groups) {
+		if p.Holds(set) {
 			packs++
 		}
 	}
-	return packs, err
+	return packs, a.purge(ctx, ends...)
 }
 
 // purge deletes some erased databases, and the marks of their deletion, which have their names.
-func (a *Archive) purge(ctx context.Context, groups ...End) error {
+func (a Catalog) purge(ctx context.Context, groups ...End) error {
 	marks, err := a.marks(ctx, deleted)
 	keys := map[uint64][]string{}
 	for _, m := range marks {
@@ -82,7 +91,7 @@ func (a *Archive) purge(ctx context.Context, groups ...End) error {
 	return err
 }
 
-func (a *Archive) sweepErased(ctx context.Context, z Horizon) error {
+func (a Catalog) sweepErased(ctx context.Context, z Horizon) error {
 	marks, err := a.marks(ctx, erased)
 	if len(marks) > 0 {
 		err = a.purge(ctx, marks...)

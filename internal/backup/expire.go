@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -79,28 +80,85 @@ func (a *Archive) Sweep(ctx context.Context, db Database, keep time.Duration) (k
 }
 
 // SweepRest deletes what has expired and has no leader to sweep it: databases that have ended, if gone agrees,
-// superseded lists, and whatever has come in late of those that are erased.
-func (a *Archive) SweepRest(ctx context.Context, keep time.Duration, gone func(context.Context, Database) (bool, error)) error {
+// superseded lists, and whatever has come in late of those that are erased or have expired.
+func (a Catalog) SweepRest(ctx context.Context, keep time.Duration, gone func(context.Context, Database) (bool, error)) error {
 	z, err := a.Horizon(ctx, keep)
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.sweepEnded(ctx, z, gone), a.sweepErased(ctx, z), a.sweepLists(ctx, z))
+	return errors.Join(a.sweepEnded(ctx, z, gone), a.sweepErased(ctx, z), a.sweepStrays(ctx, z), a.sweepLists(ctx, z))
 }
 
-func (a *Archive) sweepEnded(ctx context.Context, z Horizon, gone func(context.Context, Database) (bool, error)) error {
+func (a Catalog) sweepEnded(ctx context.Context, z Horizon, gone func(context.Context, Database) (bool, error)) error {
+	ends, err := a.ends(ctx)
+	maps.DeleteFunc(ends, func(_ uint64, e End) bool { return !z.passed(e.Time, e.stored) })
+	if err != nil || len(ends) == 0 {
+		return err
+	}
+	packs, err := a.PacksFor(func(group uint64) bool { return ends[group].Group != 0 }).View(ctx, time.Now())
+	if err != nil {
+		return err
+	}
+	var expired []End
+	for _, e := range ends {
+		may, failed := a.mayExpire(ctx, e, packs, gone)
+		if err = cmp.Or(err, failed); may && failed == nil {
+			expired = append(expired, e)
+		}
+	}
+	return cmp.Or(a.purge(ctx, expired...), err)
+}
+
+// mayExpire also marks a deleted database as erased if packs still have its changes, which would outlast it otherwise.
+func (a Catalog) mayExpire(ctx context.Context, e End, packs *PackView, gone func(context.Context, Database) (bool, error)) (
+	bool, error) {
+	l, err := a.life(ctx, e.name, e.Database, packs)
+	if err != nil {
+		return false, err
+	}
+	if l.Name != "" { // a database that lives on would have saved its name again
+		if ended, err := gone(ctx, l.Database); !ended {
+			return false, err
+		}
+	}
+	switch {
+	case !slices.ContainsFunc(l.Logs, Object.Packed):
+		return true, nil
+	case l.Ending != Deleted: // a rescue takes that mark for a deletion
+		return false, nil
+	}
+	return true, a.markErased(ctx, e.name, e.Group)
+}
+
+// sweepStrays deletes the changes that a node has uploaded after the rest of their database had expired.
+func (a Catalog) sweepStrays(ctx context.Context, z Horizon) error {
+	lists, err := a.Lists(ctx, time.Time{})
+	if errors.Is(err, ErrDamaged) { // its leader saves it again
+		return nil
+	} else if err != nil {
+		return err
+	}
+	names, err := a.names(ctx)
+	if err != nil {
+		return err
+	}
 	marks, err := a.marks(ctx, deleted)
+	if err != nil {
+		return err
+	}
 	for _, e := range marks {
-		if !z.passed(e.Time, e.stored) {
-			continue
-		}
-		failed := a.getJSON(ctx, e.key, &e.Database)
-		var ended bool
-		if failed == nil {
-			ended, failed = gone(ctx, e.Database)
-		}
-		if ended {
-			failed = a.deleteGroup(ctx, e, e.key)
+		delete(names, e.name)
+	}
+	for name := range a.listed(lists) {
+		delete(names, name)
+	}
+	needed := func(o Object) bool { return o.Kind != Log || !z.passed(time.UnixMicro(o.To.Time), o.stored) }
+	for name := range names {
+		lives, failed := a.lives(ctx, name, "", new(PackView), nil)
+		for _, l := range lives {
+			if !slices.ContainsFunc(l.All(), needed) {
+				failed = cmp.Or(failed, a.deleteGroup(ctx, End{Database: l.Database, name: name}))
+			}
 		}
 		err = cmp.Or(err, failed)
 	}
@@ -112,7 +170,7 @@ func (a *Archive) sweepLists(ctx context.Context, z Horizon) error {
 	for _, group := range groups {
 		h, failed := a.History(ctx, Database{Group: group}, new(PackView))
 		if failed == nil && z.lastPassed(h.Documents) > 0 && len(h.Finals) == 0 { // see Lists
-			failed = a.putFinal(ctx, h.Database, Point{Time: time.Now().UnixMicro()})
+			failed = a.putFinal(ctx, Epitaph{Database: h.Database}, Point{Time: time.Now().UnixMicro()})
 		}
 		if failed == nil {
 			failed = a.deleteObjects(ctx, h.Documents[:z.lastPassed(h.Documents)])
@@ -124,7 +182,7 @@ func (a *Archive) sweepLists(ctx context.Context, z Horizon) error {
 
 // deleteGroup deletes a marked database, and then some other keys. Its bases go first, so that what an
 // interruption leaves cannot pass for a history that ends earlier.
-func (a *Archive) deleteGroup(ctx context.Context, e End, then ...string) error {
+func (a Catalog) deleteGroup(ctx context.Context, e End, then ...string) error {
 	prefix := tenantPrefix(e.name, e.Group)
 	items, err := a.store.List(ctx, prefix)
 	if err != nil {

@@ -17,6 +17,8 @@ type History struct {
 	// These are those of the [PackView].
 	Doubt   int64
 	Partial bool
+
+	revives uint64 // the group that an undelete has made it from, or zero
 }
 
 // History lists a database's objects. The view of the packs comes first, so that a section which is
@@ -31,6 +33,7 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 		return nil, err
 	}
 	byKey, markers := map[string]Object{}, map[string]Object{}
+	var revives uint64
 	for _, item := range items {
 		if o, ok := parseObject(prefix + item.Name); ok {
 			if o.LostAt == 0 {
@@ -41,9 +44,12 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 		} else if o, ok := parseMarker(prefix, item.Name); ok {
 			o.stored = item.Stored
 			markers[o.Key] = o
+		} else {
+			fmt.Sscanf(item.Name, revivesPrefix+"%x", &revives)
 		}
 	}
 	h := &History{Database: db, Logs: sectionsOf(packs.Packs, db.Group), Doubt: packs.Doubt, Partial: packs.Partial}
+	h.revives = revives
 	for _, o := range byKey {
 		_, o.marked = markers[o.Key]
 		delete(markers, o.Key)

@@ -56,7 +56,8 @@ func Reopen(ctx context.Context, at store.Location, secret *auth.Secret, on Spoo
 		return nil, err
 	}
 	s, err := at.Open()
-	return &Archive{location: at, store: s, run: random(4), key: doc.Key, Started: doc.Started}, err
+	g := &gate{Store: s}
+	return &Archive{location: at, store: g, gate: g, run: random(4), key: doc.Key, Started: doc.Started}, err
 }
 
 // leftovers returns the packs of earlier processes, each run's in order, without their sections.

@@ -49,9 +49,9 @@ func (a *Archive) putMarker(ctx context.Context, o Object, document []byte) erro
 }
 
 // putFinal saves a [Final].
-func (a *Archive) putFinal(ctx context.Context, db Database, last Point) error {
-	o := a.newObject(a.prefix(db), Final, Point{}, last)
-	if err := a.putJSON(ctx, o.Key, db); err != nil {
+func (a *Archive) putFinal(ctx context.Context, e Epitaph, last Point) error {
+	o := a.newObject(a.prefix(e.Database), Final, Point{}, last)
+	if err := a.putJSON(ctx, o.Key, e); err != nil {
 		return err
 	}
 	return a.putMarker(ctx, o, nil)

@@ -112,6 +112,9 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 			}
 		}
 		if err == nil {
+			err = r.checkClocks(ctx, ps.archive, h, chain)
+		}
+		if err == nil {
 			return r.reached, trailer.Cut(f) // a large write may have been under way
 		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrOtherHistory) {
 			return r.reached, err
@@ -162,6 +165,7 @@ type replay struct {
 
 	patcher *pages.Patcher
 	reached Point
+	highest Point  // the Index and Time of the change with the latest stamp so far
 	reading Object // to blame for ErrDamaged
 }
 
@@ -275,7 +279,9 @@ func (r *replay) apply(run io.Reader) error {
 		if err := r.patcher.Add(c.Index, c.Delta); err != nil {
 			return err
 		}
-		last = &c.Position
+		if last = &c.Position; c.Time > r.highest.Time {
+			r.highest = Point{Index: c.Index, Time: c.Time}
+		}
 	}
 	return nil
 }

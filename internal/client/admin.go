@@ -378,25 +378,27 @@ func (c *Client) AppliedMigrations(ctx context.Context, database string) ([]stri
 }
 
 // WithdrawMigration keeps a migration from every database that has not had it.
-func (c *Client) WithdrawMigration(ctx context.Context, name string) error {
+func (c *Client) WithdrawMigration(ctx context.Context, name string) (done Revoked, err error) {
 	// Not by its checksum: a status needs every shard, and this must work with the root alone.
-	return c.promptly(ctx, exchange{method: http.MethodDelete, path: migrationPath(name)}, nil, nil)
+	err = c.promptly(ctx, exchange{method: http.MethodDelete, path: migrationPath(name)}, nil, &done)
+	return done, err
 }
 
 // HoldMigrations keeps all migrations from the database of a name, which need not exist yet.
-func (c *Client) HoldMigrations(ctx context.Context, database string) error {
-	return c.changeHold(ctx, http.MethodPut, database)
+func (c *Client) HoldMigrations(ctx context.Context, database string) (done Revoked, err error) {
+	err = c.changeHold(ctx, http.MethodPut, database, &done)
+	return done, err
 }
 
 // ReleaseMigrations undoes HoldMigrations, also one whose request has yet to arrive.
 func (c *Client) ReleaseMigrations(ctx context.Context, database string) error {
-	return c.changeHold(ctx, http.MethodDelete, database)
+	return c.changeHold(ctx, http.MethodDelete, database, nil)
 }
 
-func (c *Client) changeHold(ctx context.Context, method, database string) error {
+func (c *Client) changeHold(ctx context.Context, method, database string, answer any) error {
 	path := databasePath(database) + "/hold"
 	return c.conditionally(ctx, path, func(v version) error {
-		return c.call(ctx, method, path+v.query(), nil, nil)
+		return c.call(ctx, method, path+v.query(), nil, answer)
 	})
 }
 

@@ -15,7 +15,6 @@ type Buffer struct {
 	runs   []*Run
 	latest map[uint64]*Run // by group
 	size   int64
-	ends   []End
 }
 
 // NewBuffer returns a buffer of about limit bytes, which one large change may exceed. It calls halfFull,
@@ -64,31 +63,4 @@ func (b *Buffer) Take() []*Run {
 	runs := b.runs
 	b.runs, b.latest, b.size = nil, make(map[uint64]*Run, len(runs)), 0
 	return runs
-}
-
-// An End is the last state of a database whose deletion has committed.
-type End struct {
-	Group uint64
-	Name  string
-	Position
-}
-
-// maxEnds bounds those that wait for a consumer. More are dropped.
-const maxEnds = 1 << 16
-
-// AddEnd takes one from a replica that is about to be destroyed.
-func (b *Buffer) AddEnd(e End) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.ends) < maxEnds {
-		b.ends = append(b.ends, e)
-	}
-}
-
-// TakeEnds returns those that have come since it was last called.
-func (b *Buffer) TakeEnds() (ends []End) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	ends, b.ends = b.ends, nil
-	return ends
 }

@@ -38,3 +38,8 @@ func (h *Host) Release(indexes map[uint64]uint64) {
 		}
 	})
 }
+
+// LastState is [multiraft.Engine.LastState].
+func (h *Host) LastState(ctx context.Context, group uint64) (multiraft.Committed, error) {
+	return ask(ctx, h, func(done func(multiraft.Committed, error)) { done(h.engine.LastState(group)) }, nil)
+}

@@ -122,13 +122,18 @@ func (m *Migrator) InstallHolds(ctx context.Context, text json.RawMessage) error
 	return m.store.updateCopies(ctx, "")
 }
 
-// InstallMigrations adds the migrations that Save has returned, each at its stage. It may be repeated.
-func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage) error {
+// InstallMigrations adds the migrations that Save has returned, each at its stage. A withdrawal is for good,
+// so it takes those of some later results of Save too. It may be repeated.
+func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage, later ...json.RawMessage) error {
 	saved, _, err := m.toInstall(ctx, text)
 	if err != nil || len(saved.Migrations) == 0 {
 		return err
 	}
+	ended := withdrawnIn(later)
 	for _, s := range saved.Migrations {
+		if ended[s.Name] {
+			s.Stage = withdrawn
+		}
 		const id = `(SELECT id FROM migrations WHERE name = ?1)`
 		_, err := m.store.write(ctx,
 			hrana.SQL(`INSERT OR IGNORE INTO migrations (id, name, stage, sql)
@@ -141,6 +146,19 @@ func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage) 
 		}
 	}
 	return m.store.updateCopies(ctx, "")
+}
+
+// withdrawnIn returns the names of the migrations that any of some saved catalogs has withdrawn.
+func withdrawnIn(catalogs []json.RawMessage) map[string]bool {
+	names := map[string]bool{}
+	for _, text := range catalogs {
+		var saved savedCatalog
+		json.Unmarshal(text, &saved) // a recovery reports one that is lost
+		for _, s := range saved.Migrations {
+			names[s.Name] = names[s.Name] || s.Stage == withdrawn
+		}
+	}
+	return names
 }
 
 // Pending returns the released migrations that a file, which has been a database, would get under a name.

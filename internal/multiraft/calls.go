@@ -145,7 +145,7 @@ func (e *Engine) Configure(group uint64, change func(*Settings), done func(error
 	e.amend(group, func(c *Config) { change(&c.Settings) }, done)
 }
 
-// Tombstone commits that a group is deleted. No replica grants a proposer after that.
+// Tombstone commits that a group is deleted. Nothing changes its file after that entry.
 func (e *Engine) Tombstone(group uint64, done func(error)) {
 	e.amend(group, func(c *Config) { c.Deleted = true }, func(err error) {
 		if err == ErrDeleted {
@@ -153,6 +153,17 @@ func (e *Engine) Tombstone(group uint64, done func(error)) {
 		}
 		done(err)
 	})
+}
+
+// LastState returns the Config and Position of a replica that has applied its group's tombstone.
+func (e *Engine) LastState(id uint64) (Committed, error) {
+	g, err := e.find(id)
+	if err != nil {
+		return Committed{}, err
+	} else if !g.config.Deleted || g.state != running || !g.file.Readable(g.log.Applied()) || g.log.Applied() < g.log.Last() {
+		return Committed{}, ErrBehind
+	}
+	return Committed{Group: id, Config: g.config, Position: g.file.Position()}, nil
 }
 
 func (e *Engine) amend(id uint64, change func(*Config), done func(error)) {

@@ -263,10 +263,14 @@ func (l *leader) amend(change func(*Config), done func(error)) {
 		return
 	}
 	next := g.config.Clone()
-	change(&next)
+	if change(&next); next.Deleted {
+		l.stopProposing()
+		l.deleting = true
+	}
 	index := l.last + 1
 	l.proposeConfig(next, pb.ConfChangeUpdateNode, 0, func(err error) {
 		if err != nil || g.lead == nil {
+			l.deleting = l.deleting && l.lastConfig >= index // unless Raft has not taken it
 			done(err)
 			return
 		}

@@ -128,7 +128,7 @@ func (rs *requests) met(r request) bool {
 	case needCopy, needFile:
 		met = g.file.Readable(applied)
 	case needHead:
-		if rs.seized() {
+		if rs.seized() || g.lead.deleting {
 			return false
 		}
 		met = g.file.Readable(g.lead.lastUnit) && g.proposals.unproposed == 0

@@ -207,8 +207,10 @@ type replay struct {
 	start pages.Position
 	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
 	fed, whole uint64
-	unit       entries.Assembler
-	ahead      []raftlog.Entry // those after fed that have been read
+	// changed is the last of them that has changed the file, or zero.
+	changed uint64
+	unit    entries.Assembler
+	ahead   []raftlog.Entry // those after fed that have been read
 	// config is as of fed, or later. The base has only what the replica had applied.
 	config membership.Config
 }
@@ -278,6 +280,7 @@ func (r *replay) patch(c *Copy, p *pages.Patcher, upTo uint64) (pages.Version, e
 		} else if err != nil {
 			return pages.Version{}, err
 		}
+		r.changed = r.fed
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
@@ -24,7 +25,7 @@ import (
 // That of a single copy is not kept, since there may be thousands.
 const logKept = 5 * time.Minute
 
-// A Shelf reads the copies that a running node has set aside, for a rescue. It is safe for concurrent use.
+// A Shelf reads the copies that a running node has set aside, for a rescue or the backup. It is safe for concurrent use.
 type Shelf struct {
 	salvager
 
@@ -67,6 +68,25 @@ func (s *Shelf) Describe(c multiraft.SetAsideCopy) (multiraft.Status, error) {
 // multiraft.ErrDamaged unless the file passes its checksum.
 func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart,
 	use func(file *io.SectionReader, settings multiraft.Settings) error) error {
+	return s.rebuild(c, history, func(file *io.SectionReader, _ commit.Position, settings multiraft.Settings) error {
+		return use(file, settings)
+	})
+}
+
+// Last is Rebuild for the copy of a deleted database, with the position of its file and the settings as they were.
+func (s *Shelf) Last(c multiraft.SetAsideCopy, use func(*io.SectionReader, commit.Position, multiraft.Settings) error) error {
+	status, err := s.Describe(c)
+	if err != nil {
+		return err
+	}
+	return s.rebuild(c, nil, func(file *io.SectionReader, at commit.Position, settings multiraft.Settings) error {
+		settings.Origin = status.Config.Settings.Origin
+		return use(file, at, settings)
+	})
+}
+
+func (s *Shelf) rebuild(c multiraft.SetAsideCopy, history []membership.TermStart,
+	use func(*io.SectionReader, commit.Position, multiraft.Settings) error) error {
 	r, err := s.find(c)
 	if err != nil {
 		return err
@@ -104,7 +124,11 @@ func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart
 	if found, err := pages.Measure(checked); err != nil || found != rebuilt.version {
 		return cmp.Or(err, disk.ErrRot)
 	}
-	return use(io.NewSectionReader(checked, 0, rebuilt.Size), settings)
+	at := commit.Position{Term: end.Term, Index: end.Index, File: rebuilt.version, Changed: max(r.base.Changed, replay.changed)}
+	if replay.start.Index > r.logged().Index { // the file had some entries already, and any may have changed it
+		at.Changed = max(at.Changed, replay.start.Index)
+	}
+	return use(io.NewSectionReader(checked, 0, rebuilt.Size), at, settings)
 }
 
 // lastAllowed returns the last entry that a group cannot have overwritten before the latest of some terms.

@@ -431,3 +431,9 @@ func TestCallsWaitForARestore(t *testing.T) {
 		s.expect(*write, nil)
 	})
 }
+
+func (*simSaver) Ends(context.Context, uint64, int64) ([]backup.Epitaph, int64, error) {
+	return nil, 0, nil
+}
+
+func (*simSaver) Remains() []saver.Remains { return nil }

@@ -25,7 +25,9 @@ func TestATimeNeverLeadsToAnEarlierDatabaseOfTheName(t *testing.T) {
 	s.create("latecomer")
 	s.bucket.Set(storetest.None)
 	s.awaitSaved()
-	s.wantExport("acme", 3, "--at", first)
+	_, refusal := s.export("acme", "--at", first)
+	s.wantExport("acme", 3, "--at", s.namesakeIn(refusal))
+	s.namesakeIn(s.want(1, "another database had the name then", "db fork acme other --at", first))
 	if rows, refusal := s.export("acme", "--at", "2999-01-01T00:00:00Z"); !strings.Contains(refusal, "in the future") {
 		t.Errorf("an export of a time to come has %d rows: %s", rows, refusal)
 	}

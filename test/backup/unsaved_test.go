@@ -83,7 +83,7 @@ func TestUnsavedChangesThatUndoEachOther(t *testing.T) {
 }
 
 func TestAnUndeleteIsNeverShortUnasked(t *testing.T) {
-	for name, forgotten := range map[string]bool{"its end is known": false, "its end is forgotten": true} {
+	for name, purged := range map[string]bool{"its copy is kept": false, "its copy is purged": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, 1)
@@ -94,11 +94,20 @@ func TestAnUndeleteIsNeverShortUnasked(t *testing.T) {
 			s.exec("acme", insert)
 			s.restart(s.stopAndLoseSpools)
 			s.must(s.node().Delete("acme"))
-			if forgotten {
-				s.restart(harness.Kill)
+			if s.restart(harness.Kill); purged {
+				s.purgeAll()
 			}
 			s.bucket.Set(storetest.None)
 			s.awaitSaved()
+			if !purged {
+				s.wantExport("acme", 1)
+				s.want(0, "Undeleted", "db undelete acme")
+				s.wantRows("acme", 1)
+				if left := s.setAside(); len(left) > 0 {
+					t.Errorf("it is saved, and still kept: %v", left)
+				}
+				return
+			}
 			s.want(1, "the last that it has is "+saved, "db undelete acme")
 			if rows, refusal := s.export("acme"); !strings.Contains(refusal, "was deleted") {
 				t.Errorf("the export has %d rows of 1: %s", rows, refusal)

@@ -212,7 +212,6 @@ func (s *Saver) scan() {
 	defer s.scanning.Unlock()
 	at := time.Now()
 	replicas := s.o.Source.Replicas()
-	defer s.takeEnds()
 	s.update(func() {
 		led, present := map[uint64]*database{}, make(map[uint64]presence, len(replicas))
 		for _, r := range replicas {
@@ -221,15 +220,10 @@ func (s *Saver) scan() {
 				p.began = s.scannedAt
 			}
 			if r.Current {
-				led[r.Group], p.led = s.see(r, at, p.began), r.Database
+				led[r.Group] = s.see(r, at, p.began)
 			}
 			p.tenant, p.retains = r.Name != "", r.Retains
 			present[r.Group] = p
-		}
-		for group, p := range s.replicas {
-			if _, stays := present[group]; !stays && p.led.Name != "" {
-				s.departed = append(s.departed, departure{Database: p.led})
-			}
 		}
 		s.databases, s.replicas, s.scannedAt = led, present, at
 	})
@@ -237,8 +231,7 @@ func (s *Saver) scan() {
 
 // A presence is what is remembered of any replica.
 type presence struct {
-	began time.Time       // before its database did, if that is known
-	led   backup.Database // zero unless the node has led it
+	began time.Time // before its database did, if that is known
 
 	tenant, retains bool
 }

@@ -61,13 +61,13 @@ func (s *Saver) verifyEnded(ctx context.Context, e backup.End, since time.Time) 
 	if err != nil {
 		return 0, err
 	}
-	h, err := s.archive.HistoryOf(ctx, e, view)
+	h, err := s.archive.Catalog().HistoryOf(ctx, e, view)
 	if err != nil {
 		return 0, err
 	}
 	size, acquitted, err := h.Acquit(ctx, s.archive)
 	if err == nil && acquitted {
-		h, err = s.archive.HistoryOf(ctx, e, view)
+		h, err = s.archive.Catalog().HistoryOf(ctx, e, view)
 	}
 	if err != nil {
 		return size, err

@@ -3,71 +3,192 @@ package saver
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
-// A departure is a replica that has gone. With a last state its database is deleted, and otherwise it may be.
-type departure struct {
+// A deletion stops the writes, then saves, and only then destroys. No end waits in memory alone:
+//
+//   - The leader saves the last state at once, if the archive's chain reaches it ([Saver.SaveEnd]).
+//   - Otherwise each replica is kept on its disk, until one of them has saved its whole file.
+//   - The directory's own record is saved with its next list, which covers the groups that leave no replica.
+
+// Remains are what a node keeps of a deleted database.
+type Remains struct {
 	backup.Database
-	last backup.Point
+	// Since is when they were set aside, which was before the deletion was answered if the node was in reach.
+	Since time.Time
+	Copy
 }
 
-// takeEnds moves the deletions that the node's replicas have applied from the buffer to departed.
-func (s *Saver) takeEnds() {
-	for _, e := range s.buffer.TakeEnds() {
-		gone := departure{backup.Database{Name: e.Name, Group: e.Group}, s.archive.Point(e.Position)}
-		s.update(func() {
-			s.departed = append(slices.DeleteFunc(s.departed, func(d departure) bool { return d.Group == e.Group }), gone)
-		})
-	}
+// A Copy is a replica that is set aside.
+type Copy interface {
+	// Open lends use its last state. It fails with [ErrUnsound] if it is damaged.
+	Open(use func(*io.SectionReader, commit.Position, membership.Settings) error) error
+	Purge(context.Context) error
 }
 
-// markEnds marks the deletions that the node has seen. A database that lived between two lists would
-// otherwise come back with a recovery.
-func (s *Saver) markEnds(ctx context.Context) {
-	var gone departure
-	for s.await(ctx, func() bool {
-		if len(s.departed) == 0 || !s.mayWrite() {
-			return false
-		}
-		gone = s.departed[0]
-		return true
-	}) {
-		if s.attempt(markingEnds, func() error { return s.markEnd(ctx, gone) }) != nil {
-			sleep(ctx, retryAfter)
-			continue
-		}
-		s.update(func() { s.departed = slices.DeleteFunc(s.departed, func(d departure) bool { return d == gone }) })
-	}
-}
-
-func (s *Saver) markEnd(ctx context.Context, gone departure) error {
-	if gone.last.Index == 0 {
-		if ended, err := s.o.Source.Ended(ctx, gone.Database); !ended {
-			return err
-		}
-	}
-	return s.archive.PutEnd(ctx, gone.Database, gone.last)
-}
-
-// markUnlisted marks the end of each database that the last list had and the next has not.
-func (s *Saver) markUnlisted(ctx context.Context, last backup.Object, next *backup.List) error {
-	var old backup.List
-	if err := s.archive.Read(ctx, last, &old); err != nil && !errors.Is(err, backup.ErrDamaged) {
+// SaveEnd saves the end of a deleted database, given its last state. It fails unless the archive then has that state.
+func (s *Saver) SaveEnd(ctx context.Context, e backup.Epitaph, last commit.Position) error {
+	last.Time = time.Now().UnixMicro()
+	if err := s.Flush(ctx); err != nil {
 		return err
 	}
-	listed := map[uint64]bool{}
-	for _, db := range next.Databases {
-		listed[db.Group] = true
+	h, err := s.nearPacks().History(ctx, e.Database, time.Now())
+	if err != nil {
+		return err
+	} else if !reaches(h, s.archive.Point(last)) {
+		return h.EndedUnsaved()
 	}
-	for _, db := range old.Databases {
-		if next.Covers(db) && !listed[db.Group] {
-			if err := s.archive.PutEnd(ctx, db.Database, backup.Point{}); err != nil {
+	return s.archive.PutEnd(ctx, e, s.archive.Point(last))
+}
+
+func reaches(h *backup.History, p backup.Point) bool {
+	chain := h.LastChain()
+	return chain != nil && chain.End().Reaches(p)
+}
+
+// tendRemains saves and then purges all that the node keeps.
+func (s *Saver) tendRemains(ctx context.Context) {
+	for pause := retryAfter; s.remainsNow.wait(ctx, pause) && s.await(ctx, s.mayWrite); {
+		began := time.Now()
+		all := s.o.Source.Remains()
+		if len(all) > 0 || pause > retryAfter {
+			switch err := s.attempt(savingRemains, func() error { return s.saveAllRemains(ctx, all) }); {
+			case err == nil:
+				pause = retryAfter
+			case errors.Is(err, ErrUnsound): // another node's may be sound
+				pause = watchEvery
+			default:
+				pause = packEvery
+			}
+		}
+		s.mu.Lock()
+		s.remainsTriedAt = began
+		s.changed.Broadcast()
+		s.mu.Unlock()
+	}
+}
+
+func (s *Saver) saveAllRemains(ctx context.Context, all []Remains) (err error) {
+	if len(all) == 0 {
+		return nil
+	}
+	if _, err := s.archive.Probe(ctx); err != nil { // before any file is rebuilt in vain
+		return err
+	}
+	flushing, cancel := context.WithTimeout(ctx, packEvery)
+	defer cancel()
+	s.Flush(flushing) // or else a whole file is saved
+	since := time.Now()
+	for _, r := range all {
+		failed := s.saveRemains(ctx, r, since)
+		if failed == nil {
+			failed = r.Purge(ctx)
+		}
+		if failed != nil && err == nil {
+			err = fmt.Errorf("%s: %w", r.Name, failed)
+		}
+	}
+	return err
+}
+
+func (s *Saver) saveRemains(ctx context.Context, r Remains, since time.Time) error {
+	if erased, err := s.archive.Erased(ctx); err != nil || erased[r.Group] {
+		return err
+	}
+	h, err := s.nearPacks().History(ctx, r.Database, since)
+	if err != nil {
+		return err
+	}
+	e := backup.Epitaph{Database: r.Database, Ending: backup.Deleted}
+	whole := h.EndKnown() && reaches(h, h.Newest())
+	if whole && h.EndedBy(backup.At{Time: r.Since}) {
+		return nil
+	} else if whole { // the node that has saved it heard of the deletion later
+		return s.archive.PutEnd(ctx, e, backup.Point{Time: r.Since.UnixMicro()})
+	}
+	return r.Open(func(file *io.SectionReader, last commit.Position, settings membership.Settings) error {
+		last.Time = r.Since.UnixMicro()
+		to := s.archive.Point(last)
+		if !reaches(h, to) {
+			if _, err := s.archive.PutBase(ctx, r.Database, backup.Point{}, to, versioned{file, last.File}); err != nil {
 				return err
 			}
 		}
+		e.Config = backup.EncodeSettings(settings)
+		return s.archive.PutEnd(ctx, e, to)
+	})
+}
+
+type versioned struct {
+	io.ReaderAt
+	version pages.Version
+}
+
+func (v versioned) Version() pages.Version { return v.version }
+
+// FlushEnds is [Saver.Flush], and also waits for an attempt at all that the node knows of deleted databases.
+func (s *Saver) FlushEnds(ctx context.Context) error {
+	asked := time.Now()
+	s.remainsNow.ring()
+	if err := s.Flush(ctx); err != nil {
+		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, lastPackTime)
+	defer cancel()
+	s.await(ctx, func() bool {
+		for _, d := range s.databases {
+			if !d.tenant() && d.documentSavedAt.Before(asked) {
+				return !s.mayWrite()
+			}
+		}
+		return s.remainsTriedAt.After(asked) || !s.mayWrite()
+	})
 	return nil
+}
+
+// Forget has the node upload no more of some erased groups. It reports whether it still has some of them.
+func (s *Saver) Forget(groups []uint64) bool {
+	s.remainsNow.ring()
+	kept := slices.ContainsFunc(s.o.Source.Remains(), func(r Remains) bool { return slices.Contains(groups, r.Group) })
+	return s.Archive() != nil && s.archive.Bar(groups) || kept
+}
+
+// reportRemains counts them as unsaved since their deletion.
+func reportRemains(r *Report, remains []Remains) {
+	for _, kept := range remains {
+		lag := time.Since(kept.Since)
+		if r.Lag = max(r.Lag, lag); lag > MaxLag {
+			r.Behind++
+		}
+	}
+}
+
+// saveEndsOf saves the ends that a shard has recorded since its last list, which may be zero, and notes that in the next.
+func (s *Saver) saveEndsOf(ctx context.Context, shard uint64, last backup.Object, next *backup.List) error {
+	var old backup.List
+	if last.Key != "" {
+		if err := s.archive.Read(ctx, last, &old); err != nil && !errors.Is(err, backup.ErrDamaged) {
+			return err
+		}
+	}
+	var after int64
+	resumes := old.Deletions != nil && old.To == next.To // a split takes numbers away, which are then used again
+	if resumes {
+		after = *old.Deletions
+	}
+	ends, upTo, err := s.o.Source.Ends(ctx, shard, after)
+	if err != nil {
+		return err
+	}
+	next.Deletions = &upTo
+	return s.archive.Catalog().PutEnds(ctx, ends, !resumes) // most of the others are older than the archive
 }

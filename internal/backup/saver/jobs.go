@@ -268,6 +268,9 @@ func (s *Saver) Halt(why error) { s.update(func() { s.conflict = why }) }
 // saveDocument uploads a database's document, unless the archive has the same.
 func (s *Saver) saveDocument(ctx context.Context, d *database, was database) error {
 	document, err := s.o.Source.Document(ctx, was.Database)
+	if list, ok := document.(*backup.List); ok && err == nil && list.Parts == nil {
+		err = s.saveEndsOf(ctx, was.Group, was.document, list)
+	}
 	if err != nil {
 		return err
 	}
@@ -277,11 +280,6 @@ func (s *Saver) saveDocument(ctx context.Context, d *database, was database) err
 	}
 	o, at := was.document, was.now.Point
 	if at.Content, at.Time = s.archive.Digest(text), time.Now().UnixMicro(); o.Key == "" || o.To.Content != at.Content {
-		if list, ok := document.(*backup.List); ok && o.Key != "" {
-			if err := s.markUnlisted(ctx, o, list); err != nil {
-				return err
-			}
-		}
 		if o, err = s.archive.PutDocument(ctx, was.Database, s.founding(was.Replica), at, text); err != nil {
 			return err
 		}

@@ -45,10 +45,9 @@ func TestTheLossOfAnyOneObjectIsHarmlessOrShows(t *testing.T) {
 					if !w.restorable(w.archive.Packs(nil), g, backup.At{}, g.at.File) && harmless {
 						t.Errorf("%s cannot be restored without %s", g.Name, path)
 					}
-					h, err := w.archive.History(t.Context(), g.Database, new(backup.PackView))
-					must(t, err)
-					if _, err := w.archive.Settings(t.Context(), h); err != nil {
-						t.Errorf("the settings of %s without %s: %v", g.Name, path, err)
+					lives, err := w.archive.Catalog().Lives(t.Context(), g.Name, new(backup.PackView))
+					if must(t, err); !lives[0].Described {
+						t.Errorf("the settings of %s are lost without %s", g.Name, path)
 					}
 				}
 				must(t, os.Rename(w.dir+"/aside", path))
@@ -85,7 +84,8 @@ func TestADeletedDatabaseIsVerifiedToo(t *testing.T) {
 					w := newWorld(t, 0, 1, 1)
 					g := w.groups[0]
 					w.set(func() { w.groups, w.ended = nil, true })
-					must(t, w.archive.PutEnd(t.Context(), g.Database, w.archive.Point(g.at)))
+					g.at.Time = time.Now().UnixMicro()
+					must(t, w.archive.PutEnd(t.Context(), backup.Epitaph{Database: g.Database}, w.archive.Point(g.at)))
 					w.nodes[0].Verify()
 					time.Sleep(time.Minute)
 					w.want(OK)

@@ -84,7 +84,7 @@ const (
 	uploading
 	listingPacks
 	regrouping
-	markingEnds
+	savingRemains
 	readingBack
 	readingDeleted
 	sweeping
@@ -94,7 +94,7 @@ const (
 var choreNames = [numChores]string{
 	"reading the archive's key", "spooling a pack", "uploading the packs from before a restart",
 	"uploading a pack", "listing the packs", "regrouping packs",
-	"marking a deletion", "reading objects back", "reading deleted databases back", "deleting what has expired",
+	"saving a deleted database", "reading objects back", "reading deleted databases back", "deleting what has expired",
 }
 
 // An attempt is the last at some work.
@@ -172,9 +172,10 @@ func (s *Saver) Report(ctx context.Context) Report {
 				return false
 			}
 		}
-		return len(s.departed) == 0 || !s.mayWrite()
+		return true
 	})
 	r := Report{Revisions: map[uint64]uint64{}}
+	reportRemains(&r, s.o.Source.Remains())
 	if s.Archive() == nil {
 		for _, replica := range s.o.Source.Replicas() {
 			if replica.Current {

@@ -83,6 +83,10 @@ type Source interface {
 	Document(ctx context.Context, db backup.Database) (any, error)
 	// Ended reports whether the directory no longer has a database.
 	Ended(ctx context.Context, db backup.Database) (bool, error)
+	// Ends returns those that a shard has recorded after the one with some number, and the number of the last.
+	Ends(ctx context.Context, shard uint64, after int64) (_ []backup.Epitaph, last int64, _ error)
+	// Remains returns those of the databases that were deleted before all of them was known to be saved.
+	Remains() []Remains
 	// Keep returns for how long history must be kept.
 	Keep() time.Duration
 	// Drill has a temporary file filled, and checks it. It fails with fill's error, [ErrUnsound] or its own.
@@ -121,7 +125,7 @@ type Saver struct {
 	farPacks *backup.Packs // for the databases that may have come from another cell
 	opened   chan struct{}
 
-	packNow, checkKeyNow, tidyNow bell
+	packNow, checkKeyNow, tidyNow, remainsNow bell
 
 	unmarked  map[string]time.Time // since when tidy has seen packs without a marker
 	largeMend chan struct{}        // admits one at a time
@@ -133,7 +137,6 @@ type Saver struct {
 	changes     uint64               // counts those times
 	databases   map[uint64]*database // those that it leads
 	replicas    map[uint64]presence
-	departed    []departure
 	awayAt      time.Time // when the key last could not be read
 	plannedUpTo time.Time // see planInTurn
 	alarmedAt   time.Time // when a loss last had every chain looked for
@@ -156,7 +159,9 @@ type Saver struct {
 	doubt    int64
 	missing  int // of that view's packs
 	deleted  deleted
-	conflict error
+	// remainsTriedAt is when the last look at the node's [Remains] began that has ended.
+	remainsTriedAt time.Time
+	conflict       error
 }
 
 // New returns a saver, which does nothing until Run.
@@ -164,7 +169,7 @@ func New(o Options) *Saver {
 	s := &Saver{
 		o: o, started: time.Now(), plannedUpTo: time.Now(),
 		spoolLimit: o.SpoolLimit, opened: make(chan struct{}), databases: map[uint64]*database{},
-		packNow: make(bell, 1), checkKeyNow: make(bell, 1), tidyNow: make(bell, 1),
+		packNow: make(bell, 1), checkKeyNow: make(bell, 1), tidyNow: make(bell, 1), remainsNow: make(bell, 1),
 		largeMend: make(chan struct{}, 1),
 	}
 	s.changed, s.buffer = sync.NewCond(&s.mu), commit.NewBuffer(bufferSize, s.packNow.ring)
@@ -201,7 +206,7 @@ func (s *Saver) Run(ctx context.Context) {
 	go s.tidy(ctx)
 	go s.readBack(ctx)
 	go s.readBackDeleted(ctx)
-	go s.markEnds(ctx)
+	go s.tendRemains(ctx)
 	go s.sweepRest(ctx)
 	go s.releaseFollowers(ctx)
 	light, bases := &workerPool{next: (*database).nextLightJob}, &workerPool{next: (*database).nextBaseJob}

@@ -220,10 +220,10 @@ func TestDamageIsFoundUnasked(t *testing.T) {
 					time.Sleep(time.Minute)
 					w.want(Failing)
 					w.audit(g)
-					h, err := w.archive.History(t.Context(), g.Database, new(backup.PackView))
-					must(t, err)
-					_, err = w.archive.Settings(t.Context(), h)
-					must(t, err)
+					lives, err := w.archive.Catalog().Lives(t.Context(), g.Name, new(backup.PackView))
+					if must(t, err); !lives[0].Described {
+						t.Fatal("its settings are lost")
+					}
 					time.Sleep(day)
 					w.want(OK)
 				})

@@ -34,7 +34,7 @@ func (s *Saver) sweepRest(ctx context.Context) {
 			if !s.o.Source.Steward() {
 				return nil
 			}
-			return s.archive.SweepRest(ctx, keep, s.o.Source.Ended)
+			return s.archive.Catalog().SweepRest(ctx, keep, s.o.Source.Ended)
 		}) == nil {
 			last = time.Now()
 		}

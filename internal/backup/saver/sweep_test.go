@@ -68,7 +68,7 @@ func TestADeletedDatabaseExpiresOnlyIfTheDirectoryAgrees(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 0, 1, 2)
 		g := w.groups[1]
-		must(t, w.archive.PutEnd(t.Context(), g.Database, backup.Point{}))
+		must(t, w.archive.PutEnd(t.Context(), backup.Epitaph{Database: g.Database}, backup.Point{Time: time.Now().UnixMicro()}))
 		w.set(func() { w.keep = 2 * time.Hour })
 		w.age(day)
 		time.Sleep(4 * time.Hour)

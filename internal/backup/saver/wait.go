@@ -64,8 +64,8 @@ func (s *Saver) sight(group uint64) (d *database, now database) {
 	return d, now
 }
 
-// Flush waits until the changes that the node has applied so far, and the deletions that it has seen, are
-// in the archive. It knows nothing of those that were dropped.
+// Flush waits until the changes that the node has applied so far are in the archive.
+// It knows nothing of those that were dropped.
 func (s *Saver) Flush(ctx context.Context) error {
 	asked := time.Now()
 	s.packNow.ring()
@@ -76,8 +76,7 @@ func (s *Saver) Flush(ctx context.Context) error {
 			packed = s.packedAt
 		}
 		resent := !s.chores[resending].ended.IsZero() && s.chores[resending].err == nil
-		flushed = resent && packed.After(asked) && len(s.departed) == 0 &&
-			(len(s.queue) == 0 || s.queue[0].began.After(packed))
+		flushed = resent && packed.After(asked) && (len(s.queue) == 0 || s.queue[0].began.After(packed))
 		return flushed || !s.mayWrite()
 	})
 	if !flushed {

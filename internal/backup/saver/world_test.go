@@ -19,6 +19,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -343,7 +344,7 @@ func (n *nodeSource) Confirm(_ context.Context, id uint64) error {
 }
 
 func (n *nodeSource) Document(_ context.Context, db backup.Database) (any, error) {
-	return &backup.Settings{Name: db.Name}, nil
+	return &backup.Settings{Name: db.Name, Config: backup.EncodeSettings(membership.Settings{})}, nil
 }
 
 func (n *nodeSource) Keep() time.Duration {
@@ -371,3 +372,9 @@ func (n *nodeSource) Steward() bool {
 	defer n.lock()()
 	return n.cells || n.number == 0
 }
+
+func (n *nodeSource) Ends(context.Context, uint64, int64) ([]backup.Epitaph, int64, error) {
+	return nil, 0, nil
+}
+
+func (n *nodeSource) Remains() []Remains { return nil }

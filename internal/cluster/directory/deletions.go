@@ -100,15 +100,20 @@ func (d *Directory) Deletions(ctx context.Context, groups []Entry) map[uint64]De
 				found[e.Group] = Deletion{}
 			}
 			for _, row := range results[0].Rows {
-				group, deletion := uint64(row[0].Int), Deletion{Deleted: true, Mark: row[2].Text()}
-				encoded := codec.NewDecoder(row[1].Bytes)
-				if row[1].Type == hrana.Blob {
-					deletion.Tombstone = new(membership.Decode(&encoded))
-				}
-				if found[group] = deletion; encoded.Err() != nil {
+				group, deletion, ok := deletionOf(row)
+				if found[group] = deletion; !ok {
 					delete(found, group)
 				}
 			}
 		})
 	return found
+}
+
+// deletionOf reads a row that begins with id, tombstone and mark. It returns false if the tombstone cannot be read.
+func deletionOf(row []hrana.Value) (group uint64, _ Deletion, ok bool) {
+	deletion, encoded := Deletion{Deleted: true, Mark: row[2].Text()}, codec.NewDecoder(row[1].Bytes)
+	if row[1].Type == hrana.Blob {
+		deletion.Tombstone = new(membership.Decode(&encoded))
+	}
+	return uint64(row[0].Int), deletion, encoded.Err() == nil
 }

@@ -50,6 +50,7 @@ var schema = []hrana.Statement{
 	hrana.SQL(`CREATE INDEX IF NOT EXISTS in_order ON deletions (number)`),
 	serialSchema,
 	termsSchema,
+	recoveredSchema,
 }
 
 // owned is the condition under which a shard answers for a row. Every statement on a table of

@@ -34,7 +34,7 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if err != nil {
 		return err
 	}
-	span, err := d.step(ctx, s.System, serialSchema, termsSchema, shrinkSpan(s.Cut),
+	span, err := d.step(ctx, s.System, serialSchema, termsSchema, recoveredSchema, shrinkSpan(s.Cut),
 		hrana.SQL(`SELECT not_before, `+lastSerial+` FROM span`))
 	if err != nil {
 		return err
@@ -48,10 +48,13 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if err := d.copyTable(ctx, s, "terms", "key", ""); err != nil {
 		return err
 	}
+	if err := d.copyTable(ctx, s, "recovered", "name", ""); err != nil {
+		return err
+	}
 	if _, err := d.copyUsage(ctx, s, lastDay-1); err != nil {
 		return err
 	}
-	last := span[3].Rows[0]
+	last := span[len(span)-1].Rows[0]
 	_, err = d.step(ctx, *s.Heir, raiseSerial(uint64(last[1].Int)), openSpan(s.To, last[0].Int))
 	return err
 }
@@ -103,7 +106,8 @@ func (d *Directory) Prune(ctx context.Context, s topology.Shard) error {
 }
 
 func prune(from uint64) (stmts []hrana.Statement) {
-	for _, table := range []string{"databases", "deletions", "terms"} {
+	stmts = append(stmts, recoveredSchema)
+	for _, table := range []string{"databases", "deletions", "terms", "recovered"} {
 		stmts = append(stmts, hrana.SQL(`DELETE FROM `+table+` WHERE hash >= ?`, from))
 	}
 	return stmts

@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
@@ -152,7 +153,11 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 	switch {
 	case deletion.Tombstone != nil:
 		a.memory.remember(ctx, deletionNotice{Group: s.Group, Tombstone: deletion.Tombstone}.deletions())
-		return proof.ByTombstone(deletion.Tombstone, &s.Config, s.Replica), asideDropped
+		verdict := proof.ByTombstone(deletion.Tombstone, &s.Config, s.Replica)
+		if verdict == proof.Destroy && s.Config.Deleted && a.backedUp() {
+			return proof.SetAside, datadir.Unsaved
+		}
+		return verdict, asideDropped
 	case deletion.Mark == directory.Rescued:
 		return proof.SetAside, asideDropped
 	case deletion.Deleted:

@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
@@ -28,11 +29,20 @@ type deletionNotice struct {
 	// Predecessors are the groups that rescues made it from. Copies of those are still set aside, and a shard
 	// that is rebuilt must not take them for a database that it has missed.
 	Predecessors []uint64
+	// Saved says that the backup needs none of its replicas.
+	Saved bool
 }
 
-// Bury frees the name of a group that is deleted. With its tombstone, it also destroys its replicas.
+// Bury frees the name of a group that is deleted. With its tombstone, it also destroys its replicas, or
+// while backup is on sets them aside for that.
 func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	tombstone *multiraft.Config, mark string) (directory.Entry, error) {
+	return j.BurySaved(ctx, name, r, tombstone, mark, false)
+}
+
+// BurySaved is Bury for a caller who may know that the backup needs none of the replicas.
+func (j *Janitor) BurySaved(ctx context.Context, name string, r route.Route,
+	tombstone *multiraft.Config, mark string, saved bool) (directory.Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	// The group may have been on other nodes since r was read, and freeing the name forgets them.
@@ -57,6 +67,7 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	}
 	v := j.members.View()
 	cell := topology.Names(v.Cell(v.CellFor(name))) // which remembers it
+	b.Saved = saved
 	remote.Tell(ctx, j.groups, callBury, b, topology.Union(r.Nodes, cell))
 	return e, nil
 }
@@ -95,11 +106,20 @@ func (j *Janitor) buryHere(ctx context.Context, b deletionNotice) (rpc.None, err
 	if !ok || b.Tombstone == nil {
 		return rpc.None{}, nil
 	}
-	if proof.ByTombstone(b.Tombstone, &s.Config, s.Replica) != proof.Destroy {
-		j.Doubt(b.Group)
+	needed := !b.Saved && j.backedUp()
+	if proof.ByTombstone(b.Tombstone, &s.Config, s.Replica) != proof.Destroy || needed && !s.Config.Deleted {
+		j.Doubt(b.Group) // by when it may have applied the tombstone
 		return rpc.None{}, nil
+	} else if needed {
+		return rpc.None{}, j.Host.SetAside(ctx, b.Group, s.Replica, datadir.Unsaved)
 	}
 	return rpc.None{}, j.Host.Destroy(ctx, b.Group, s.Replica, s.Config.Rescue.Count)
+}
+
+// backedUp reports whether the backup may need the replicas that have applied their tombstone. Others lack its writes.
+func (j *Janitor) backedUp() bool {
+	v := j.members.View()
+	return v != nil && v.Backup.Archive != ""
 }
 
 // Deleted turns a group's tombstone into ErrNotFound, which only the directory can prove.

@@ -7,35 +7,73 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
-// Erase has a database deleted, unless it has been, and removes all databases of its name from the archive. It
-// returns how many packs have yet to be regrouped without them, which goes on by itself. It may be repeated.
-func (b *Backup) Erase(ctx context.Context, name string, remove func() error) (packs int, _ error) {
+// Erase deletes a database, unless it has been, and removes all databases of its name from the archive. It returns how
+// many packs and uploads still have some of it, which go by themselves. It is to be repeated until that is none.
+func (b *Backup) Erase(ctx context.Context, db tenants.Ref) (left int, _ error) {
 	a, err := b.open(ctx)
 	if err != nil {
 		return 0, err
 	}
-	missing := remove()
+	missing := b.o.Tenants.DeleteSaved(ctx, db, func(uint64, string) bool { return true }) // nothing is to be saved
 	if missing != nil && !errors.Is(missing, outcome.ErrNotFound) {
 		return 0, missing
 	}
-	var view *backup.PackView
-	if err = b.tellAll(ctx, callFlush); err == nil {
-		view, err = a.packs.View(ctx, time.Now())
-	}
-	if err == nil {
-		packs, err = a.Erase(ctx, name, view, b.Ended)
-	}
-	switch {
+	switch left, err = b.eraseSaved(ctx, a, db.Name); {
 	case errors.Is(err, backup.ErrNoDatabase):
 		return 0, missing
 	case err != nil:
 		return 0, fmt.Errorf("%w: %q is deleted, but may still be in the backup; repeat the request: %v",
-			outcome.ErrUnknown, name, err)
-	case packs > 0:
+			outcome.ErrUnknown, db.Name, err)
+	case left > 0:
 		b.tellAll(ctx, callTidy) // or else they do within a minute
 	}
-	return packs, nil
+	return left, nil
+}
+
+func (b *Backup) eraseSaved(ctx context.Context, a *reader, name string) (left int, _ error) {
+	past, err := b.pastLives(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	var groups []uint64 // the archive may have nothing of these yet
+	for _, life := range past {
+		if life.Tombstone != nil {
+			groups = append(groups, life.Group)
+		}
+	}
+	if err := b.tellAll(ctx, callFlush); err != nil {
+		return 0, err
+	}
+	view, err := a.packs.View(ctx, time.Now())
+	if err != nil {
+		return 0, err
+	}
+	if groups, err = a.MarkErased(ctx, name, groups, view, b.Ended); err != nil {
+		return 0, err
+	}
+	busy, failures := askAll(ctx, b, callForget, groups, env.Patience)
+	for node, err := range failures {
+		if !errors.Is(err, rpc.ErrUnreachable) && b.View().Allows(format.Third) { // release 0.1.0 lacks the call
+			return 0, fmt.Errorf("%s: %w", node, err)
+		}
+	}
+	left, err = a.Erase(ctx, name, groups, view)
+	for _, uploading := range busy {
+		if uploading {
+			left++
+		}
+	}
+	return left, err
+}
+
+func (b *Backup) forgetHere(_ context.Context, groups []uint64) (busy bool, _ error) {
+	s := b.saving.Load()
+	return s != nil && s.Forget(groups), nil
 }

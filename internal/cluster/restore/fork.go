@@ -11,6 +11,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -112,7 +113,7 @@ func (b *Backup) forkPresent(ctx context.Context, source string, c Copy) (Restor
 		if export.Close(); err != nil {
 			return fmt.Errorf("%w: copying %q: %v", outcome.ErrNotApplied, source, err)
 		}
-		return b.createCopy(ctx, c, f, config.Settings)
+		return b.createCopy(ctx, c, f, multiraft.Settings{MaxSize: config.Settings.MaxSize}, nil)
 	})
 }
 
@@ -125,9 +126,14 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 	if err != nil {
 		return restored, err
 	}
-	settings, err := a.settings(ctx, h)
-	if err != nil && !errors.Is(err, backup.ErrDamaged) { // which costs only the limit
-		return restored, unreadable(err)
+	settings := multiraft.Settings{MaxSize: h.Settings.MaxSize}
+	var founded func(context.Context, uint64) error
+	if source == c.Name { // it is undeleted
+		settings.Suspension, settings.SuspensionVersion = h.Settings.Suspension, h.Settings.SuspensionVersion
+		founded = func(ctx context.Context, group uint64) error {
+			a.PutRevival(ctx, backup.Database{Name: c.Name, Group: group}, h.Group) // or else its past takes a bookmark
+			return nil
+		}
 	}
 	err = b.withFile(ctx, func(f *scratch) error {
 		reached, err := b.fetch(ctx, a, h.Database, at, since, f)
@@ -135,7 +141,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 			return err
 		}
 		restored = Restored{c.Name, reached}
-		return b.createCopy(ctx, c, f, settings)
+		return b.createCopy(ctx, c, f, settings, founded)
 	})
 	return restored, err
 }
@@ -143,7 +149,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 // historyUpTo makes sure that the archive has all of a database's writes up to a state. Alone it cannot tell
 // a database that was idle from one whose last writes are still on their way.
 func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at backup.At) (
-	_ *backup.History, since time.Time, _ error) {
+	_ *backup.Life, since time.Time, _ error) {
 	var now saved
 	r, err := b.o.Groups.Locate(ctx, name)
 	switch {
@@ -152,20 +158,18 @@ func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at bac
 	case err == nil && (!at.Time.IsZero() || at.Bookmark.Group == r.Group):
 		now = b.awaitSaved(ctx, r, at.Time)
 	}
-	choose := func() (*backup.History, error) {
+	choose := func() (*backup.Life, error) {
 		since = time.Now()
-		view, err := a.packs.View(ctx, since)
-		if err != nil {
-			return nil, err
-		}
-		return a.Choose(ctx, name, at, view)
+		return b.choose(ctx, a, backup.Database{Name: name, Group: r.Group}, at, since)
 	}
 	h, err := choose()
-	if errors.Is(err, backup.ErrNoDatabase) || h != nil && h.Group != r.Group && !h.Passes(at) {
-		if err := b.tellAll(ctx, callFlush); err != nil { // it has no leader to ask any more
-			return nil, since, err
+	if err != nil && (errors.Is(err, backup.ErrNoDatabase) || errors.Is(err, backup.ErrNotRestorable)) ||
+		err == nil && h.Group != r.Group && !h.Passes(at) && !(h.EndKnown() && h.Lacks(at) == nil) {
+		if failed := b.tellAll(ctx, callFlush); failed == nil { // it has no leader to ask any more
+			h, err = choose()
+		} else if !errors.Is(err, backup.ErrNotRestorable) {
+			return nil, since, failed
 		}
-		h, err = choose()
 	}
 	if err != nil {
 		return nil, since, unreadable(err)
@@ -179,12 +183,47 @@ func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at bac
 	return h, since, nil
 }
 
-func (a *reader) settings(ctx context.Context, h *backup.History) (multiraft.Settings, error) {
-	saved, err := a.Settings(ctx, h)
+// choose is [backup.Catalog.Choose], given the group that has the name now, if any. The directory says which database
+// was the name's last, since the archive may have nothing of that one yet.
+func (b *Backup) choose(ctx context.Context, a *reader, now backup.Database, at backup.At, since time.Time) (
+	*backup.Life, error) {
+	view, err := a.packs.View(ctx, since)
 	if err != nil {
-		return multiraft.Settings{}, err
+		return nil, err
 	}
-	return decodeSettings(saved)
+	lives, err := a.Lives(ctx, now.Name, view)
+	if err != nil {
+		return nil, err
+	}
+	if at.Bookmark.Group != 0 || len(lives) == 0 {
+		return a.Choose(ctx, now.Name, lives, at)
+	} else if i := backup.IndexOf(lives, now.Group); i >= 0 {
+		return a.Choose(ctx, now.Name, lives[:i+1], at)
+	}
+	past, err := b.pastLives(ctx, now.Name)
+	if err != nil {
+		return nil, err
+	}
+	last := lives[len(lives)-1]
+	ends := slices.IndexFunc(past, func(p directory.PastLife) bool { return p.Group == last.Group })
+	replaced := slices.ContainsFunc(past[ends+1:], func(p directory.PastLife) bool {
+		return p.Mark != directory.Rescued && (p.Tombstone == nil || backup.CompareLives(p.Tombstone.Settings, last.Settings) > 0)
+	})
+	l, err := a.Choose(ctx, now.Name, lives, at)
+	gap := last.Unsaved()
+	switch gap.Namesake = replaced || now.Group != 0 && (ends < 0 || past[ends].Mark != directory.Rescued); {
+	case gap.Namesake:
+		gap.Cause = errors.New("nothing is saved yet of the last database to have that name; see `flotilla backup status`")
+	case now.Group == 0 || err != nil || l.Passes(at):
+		return l, err
+	}
+	return nil, gap
+}
+
+func (b *Backup) pastLives(ctx context.Context, name string) ([]directory.PastLife, error) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	return b.Directory().PastLives(ctx, name)
 }
 
 // checkMigrations refuses a state that would get a migration unasked, which may be the very mistake.
@@ -203,12 +242,13 @@ func (b *Backup) checkMigrations(ctx context.Context, q Rewind, f *scratch) erro
 		outcome.ErrRefused, strings.Join(pending, ", "), advice, q.Name)
 }
 
-// createCopy makes a database with the limit of some settings, and tokens of its own.
-func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, like multiraft.Settings) error {
+// createCopy makes a database with tokens of its own.
+func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, settings multiraft.Settings,
+	founded func(context.Context, uint64) error) error {
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
-	if err := b.create(ctx, c.Name, f, multiraft.Settings{MaxSize: like.MaxSize}); err != nil {
+	if err := b.create(ctx, c.Name, f, settings, founded); err != nil {
 		return err
 	}
 	b.o.Migrations.CatchUp(ctx, c.Name)
@@ -216,7 +256,8 @@ func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, like multir
 	return nil
 }
 
-func (b *Backup) create(ctx context.Context, name string, f *scratch, settings multiraft.Settings) error {
+func (b *Backup) create(ctx context.Context, name string, f *scratch, settings multiraft.Settings,
+	founded func(context.Context, uint64) error) error {
 	size, err := f.Size()
 	if err != nil {
 		return unreadable(err)
@@ -225,7 +266,7 @@ func (b *Backup) create(ctx context.Context, name string, f *scratch, settings m
 	if size > 0 {
 		file = io.NewSectionReader(f, 0, size)
 	}
-	return b.o.Tenants.CreateFrom(ctx, tenants.Ref{Name: name}, file, settings)
+	return b.o.Tenants.CreateFrom(ctx, tenants.Ref{Name: name}, file, settings, founded)
 }
 
 // A scratch is a temporary file that leaves the tenants their room on the disk.

@@ -99,7 +99,7 @@ func (b *Backup) History(ctx context.Context, name string) (History, error) {
 	if err != nil {
 		return history, unreadable(err)
 	}
-	all, err := a.Histories(ctx, name, view)
+	all, err := a.Lives(ctx, name, view)
 	if err != nil || len(all) == 0 {
 		return history, errors.Join(unreadable(err), missing)
 	}

@@ -95,7 +95,9 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 	if present.Close(); err != nil {
 		return done, errElsewhere
 	}
-	if done, settled := o.settledBy(last); settled {
+	if done, made, err := o.madeBefore(last); made {
+		return done, err
+	} else if done, settled := o.settledBy(last); settled {
 		return done, nil
 	} else if o.Undo && last.Undo == "" {
 		return done, fmt.Errorf("%w: %q has not been restored, so there is nothing to undo", outcome.ErrRefused, o.Name)
@@ -113,13 +115,9 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 	}
 	err = b.withFile(ctx, func(f *scratch) (err error) {
 		next := receipt{Group: o.Group, Order: o.ID, Migration: o.BeforeMigration, Undone: o.Undo}
+		next.Earlier = last.all()[:min(len(last.all()), receiptsKept)]
 		if next.Mark, err = b.fetch(ctx, a, h.Database, at, since, f); err != nil {
 			return err
-		}
-		if status, _ := b.Host.Status(o.Group); !at.Time.IsZero() && h.Group != o.Group &&
-			h.Group != status.Config.Settings.Origin.Group {
-			return fmt.Errorf("%w: another database had the name %q then, perhaps another customer's; to take its "+
-				"data all the same, give --at %s", outcome.ErrRefused, o.Name, next.Bookmark)
 		}
 		o.At = next.Bookmark
 		var settled bool
@@ -139,12 +137,27 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 	return done, err
 }
 
+// madeBefore reports whether the order has or may have been carried out, given the last receipt. It can arrive again at
+// any time, from a node that was cut off or paused.
+func (o order) madeBefore(last receipt) (_ Rewound, made bool, _ error) {
+	for _, r := range last.all() {
+		if r.Order == o.ID {
+			return r.answer(o.Name), true, nil
+		}
+	}
+	if len(last.Earlier) == receiptsKept {
+		if oldest, _ := backup.ParseAt(last.Earlier[receiptsKept-1].Undo); oldest.Bookmark.Index > o.Since && o.Since != 0 {
+			return Rewound{}, true, fmt.Errorf("%w: %q has been restored so often since this request that it is not "+
+				"known whether that was made; it is not made now", outcome.ErrUnknown, o.Name)
+		}
+	}
+	return Rewound{}, false, nil
+}
+
 // settledBy reports whether the last restore leaves nothing to do. It knows a time once At is its bookmark.
 func (o order) settledBy(last receipt) (Rewound, bool) {
 	done := last.answer(o.Name)
 	switch {
-	case last.Order == o.ID:
-		return done, true
 	case o.Undo && o.BeforeMigration != "" && last.Migration != o.BeforeMigration:
 		done = receipt{}.answer(o.Name)
 		done.Unchanged = "its last restore, if any, was not to before " + o.BeforeMigration

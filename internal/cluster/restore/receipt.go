@@ -24,6 +24,21 @@ type receipt struct {
 	Undo      string `json:"undo"`
 	Migration string `json:"migration,omitempty"`
 	Undone    bool   `json:"undone,omitempty"`
+	// Earlier are the last of those that it has replaced, the newest first, each without its own.
+	Earlier []receipt `json:"earlier,omitempty"`
+}
+
+// receiptsKept bounds [receipt.Earlier].
+const receiptsKept = 8
+
+// all returns it and the Earlier.
+func (r receipt) all() []receipt {
+	if r.Order == "" {
+		return nil
+	}
+	all := append([]receipt{r}, r.Earlier...)
+	all[0].Earlier = nil
+	return all
 }
 
 func (r receipt) answer(name string) Rewound {

@@ -7,20 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
-	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
-	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // The states of a [Recovery].
@@ -54,20 +51,24 @@ type Recovered struct {
 	*backup.Mark
 	// Problem is empty if it is as the archive last had it, by this run or an earlier one.
 	Problem string `json:"problem,omitempty"`
+	// NeedsTokens says that its tokens had ended with its deletion, after the time that is recovered.
+	NeedsTokens bool `json:"needs_tokens,omitempty"`
 }
 
-// A recovery keeps only its time for a repeat: a database is done once its name is taken.
+// A recovery is one run. See repeat.go for what it leaves for the next.
 type recovery struct {
 	*Backup
-	from    *reader
-	at      backup.At
-	listed  time.Time // since when the view of the packs may date
-	parts   map[string]json.RawMessage
+	from   *reader
+	at     backup.At
+	listed time.Time // since when the view of the packs may date
+	parts  map[string]json.RawMessage
+	// later has the migrations as they were saved since.
+	later   []json.RawMessage
+	census  *backup.Census
 	results []Recovered
 	// keepsTokens is false if it is not known which were revoked.
 	keepsTokens bool
-	// earlier has the gaps that the last run has met, by name. A repeat must not look more complete.
-	earlier map[string]string
+	sequels     []sequel
 
 	mu sync.Mutex
 	Recovery
@@ -135,7 +136,7 @@ func (b *Backup) Recover(ctx context.Context, from, atText string) (*Recovery, e
 	if err != nil {
 		return nil, refusal(err)
 	}
-	r := &recovery{Backup: b, from: &reader{a, a.Packs(nil)}, at: at, listed: time.Now(), Recovery: Recovery{
+	r := &recovery{Backup: b, from: &reader{a.Catalog(), a.Packs(nil)}, at: at, listed: time.Now(), Recovery: Recovery{
 		State: Running, From: a.Location().String(), Started: time.Now().UTC(), Problems: []string{},
 	}}
 	previous := b.recovery.Load()
@@ -145,13 +146,6 @@ func (b *Backup) Recover(ctx context.Context, from, atText string) (*Recovery, e
 		return nil, fmt.Errorf("%w: a recovery from %s is running", outcome.ErrRefused, last.From)
 	case last.State == Running:
 		return last, r.checkMoment(b.View().Topology)
-	case last.From == r.From:
-		r.earlier = map[string]string{}
-		for _, db := range last.Databases {
-			if strings.HasPrefix(db.Problem, endsEarly) {
-				r.earlier[db.Name] = db.Problem
-			}
-		}
 	}
 	lists, err := r.prepare(ctx)
 	if err != nil {
@@ -184,7 +178,20 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	} else if err := r.o.Migrations.InstallHolds(ctx, r.parts[migrationsPart]); err != nil {
 		return nil, err
 	}
-	return lists, r.installRevocations(ctx, lists)
+	latest := lists
+	if !r.at.Latest() {
+		if latest, err = r.from.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
+			return nil, unreadable(err)
+		}
+	}
+	err = r.installRevocations(ctx, latest)
+	r.later = []json.RawMessage{rootParts(latest)[migrationsPart]}
+	for _, s := range r.sequels {
+		if s.own {
+			r.later = append(r.later, rootParts(s.lists)[migrationsPart])
+		}
+	}
+	return lists, err
 }
 
 func (r *recovery) moment() topology.Recovered {
@@ -213,29 +220,6 @@ func (r *recovery) recordMoment(t *topology.Topology) error {
 	return err
 }
 
-// installRevocations takes the latest, even for an earlier time, so that no token comes back to life.
-func (r *recovery) installRevocations(ctx context.Context, lists []*backup.List) (err error) {
-	if !r.at.Latest() {
-		if lists, err = r.from.Lists(ctx, time.Time{}); err != nil && !errors.Is(err, backup.ErrDamaged) {
-			return unreadable(err)
-		}
-	}
-	var revoked auth.Revoked
-	if json.Unmarshal(rootParts(lists)[revokedPart], &revoked) != nil {
-		r.note("the list of revoked tokens is lost, so every database needs new tokens; revoke any admin token again")
-		return nil
-	}
-	err = r.Amend(ctx, func(t *topology.Topology) error {
-		t.Revoked = t.Revoked.Union(revoked)
-		return nil
-	})
-	if err == nil {
-		err = systemsql.Harmless(r.Spread(ctx, r.upNodes()))
-	}
-	r.keepsTokens = true
-	return err
-}
-
 func rootParts(lists []*backup.List) map[string]json.RawMessage {
 	for _, l := range lists {
 		if l.Parts != nil {
@@ -260,20 +244,23 @@ func (r *recovery) run(ctx context.Context, lists []*backup.List) {
 }
 
 func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
-	databases, nameless, err := r.from.Census(ctx, lists, r.at.Time)
+	view, err := r.from.packs.View(ctx, r.listed)
+	if err == nil {
+		r.census, err = r.from.Census(ctx, lists, r.at.Time, view)
+	}
 	if err != nil {
 		return err
 	}
-	if nameless > 0 {
-		r.note("the names of %d databases are lost; `flotilla backup export` gets each, given its name", nameless)
+	if r.census.Nameless > 0 {
+		r.note("the names of %d databases are lost; `flotilla backup export` gets each, given its name", r.census.Nameless)
 	}
-	r.update(func() { r.Total = len(databases) })
-	r.results = make([]Recovered, len(databases))
-	work.Each(databases, maxRestores, func(i int, db backup.Database) {
+	r.update(func() { r.Total = len(r.census.Names) })
+	r.results = make([]Recovered, len(r.census.Names))
+	work.Each(r.census.Names, maxRestores, func(i int, name string) {
 		for attempt := 1; ; attempt++ {
 			var err error
-			if r.results[i], err = r.recoverOne(ctx, db); err != nil {
-				r.results[i] = Recovered{Name: db.Name, Problem: "missing: " + err.Error()}
+			if r.results[i], err = r.recoverOne(ctx, name); err != nil {
+				r.results[i] = Recovered{Name: name, Problem: "missing: " + err.Error()}
 			}
 			passing := errors.Is(err, outcome.ErrNotApplied) || errors.Is(err, outcome.ErrUnknown) ||
 				errors.Is(err, outcome.ErrExists)
@@ -283,108 +270,71 @@ func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
 		}
 		r.update(func() { r.Done++ })
 	})
-	if r.parts == nil {
-		return ctx.Err()
+	if err := r.noteSurplus(ctx); err != nil || r.parts == nil {
+		return err
 	}
 	// Only now, or one that was on trial would find no database to try, and be released.
-	return r.o.Migrations.InstallMigrations(ctx, r.parts[migrationsPart])
+	return r.o.Migrations.InstallMigrations(ctx, r.parts[migrationsPart], r.later...)
 }
 
-func (r *recovery) recoverOne(ctx context.Context, db backup.Database) (result Recovered, _ error) {
-	result.Name = db.Name
-	h, later, err := r.holder(ctx, db)
-	if gap, ok := errors.AsType[*backup.Gap](err); ok {
-		// Before a rescue it was at least the same database.
-		if next, failed := r.from.settings(ctx, later[0]); failed == nil && next.Origin.Group == h.Group {
-			result.Problem, err = fmt.Sprintf("%s: %v", endsEarly, gap.Cause), nil
-		}
-	}
-	if err != nil {
+func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovered, err error) {
+	defer sqlite.Contain(&err)
+	result.Name = name
+	holding, err := r.census.Holding(ctx, name)
+	switch {
+	case err != nil:
 		return result, unreadable(err)
+	case len(holding.Lives) == 0:
+		return result, holding.Gap
+	case holding.Gap != nil:
+		result.Problem = fmt.Sprintf("%s: %v", endsEarly, holding.Gap.Cause)
 	}
-	settings, err := r.latestSettings(ctx, h, later)
+	settings, err := r.latestSettings(ctx, holding.Lives)
 	if errors.Is(err, backup.ErrDamaged) {
 		result.Problem = "its settings are lost, so it needs new tokens and its limit"
 	} else if err != nil {
 		return result, unreadable(err)
 	}
-	if !r.keepsTokens {
+	if result.NeedsTokens = err == nil && settings.NotBefore == 0; !r.keepsTokens {
 		settings.NotBefore = 0
+	}
+	l := holding.Lives[0]
+	from := provenance{
+		Archive: r.moment().Archive, Group: l.Group, Newest: l.Newest().Index, Settled: l.Passes(r.at),
+		Access: access{settings.NotBefore, settings.MaxSize, settings.Suspension},
 	}
 	reading, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
-	switch e, err := r.Directory().Get(reading, db.Name); {
+	switch e, err := r.Directory().Get(reading, name); {
 	case err != nil:
 		return result, err
-	case taken(e) && e.NotBefore != settings.NotBefore && settings.NotBefore != 0:
-		// Only a recovery gives a database the epoch that another has had.
-		result.Problem = "left alone: the name is taken by another database, or by one whose tokens were revoked since"
-		return result, nil
 	case taken(e):
-		if result.Problem = cmp.Or(result.Problem, r.earlier[db.Name]); result.Problem == "" && h.Lacks(r.at) != nil {
-			result.Problem = endsEarly
-		}
-		return result, nil
+		problem, err := r.compare(ctx, e, l, from)
+		return Recovered{Name: name, Problem: cmp.Or(problem, result.Problem), NeedsTokens: result.NeedsTokens}, err
 	case e.NotBefore >= settings.NotBefore && settings.NotBefore != 0:
-		result.Problem = "it needs new tokens, since the name has been used in this cluster"
+		result.Problem = cmp.Or(result.Problem, "it needs new tokens, since the name has been used in this cluster")
 	}
-	err = r.withFile(ctx, func(f *scratch) error { return r.rebuild(ctx, h.Database, f, settings, &result) })
+	err = r.withFile(ctx, func(f *scratch) error {
+		reached, err := r.rebuild(ctx, l.Database, f, &result)
+		if err != nil {
+			return err
+		}
+		result.Mark, from.Reached, from.Problem = new(l.Mark(reached)), reached.Index, result.Problem
+		return r.create(ctx, name, f, settings, func(ctx context.Context, group uint64) error {
+			text, _ := json.Marshal(from) // it holds nothing that can fail
+			return r.Directory().RecordSource(ctx, name, group, string(text))
+		})
+	})
 	return result, err
 }
 
-// holder returns the database that had a listed one's name at the recovery's time, and those that have had it
-// since, also with the gap of [backup.Holder]. A list is saved later than what it tells of.
-func (r *recovery) holder(ctx context.Context, db backup.Database) (_ *backup.History, later []*backup.History, _ error) {
-	view, err := r.from.packs.View(ctx, r.listed)
-	if err != nil {
-		return nil, nil, err
-	}
-	if !r.at.Latest() {
-		all, err := r.from.Histories(ctx, db.Name, view)
-		if err != nil {
-			return nil, nil, err
-		}
-		if listed := slices.IndexFunc(all, func(h *backup.History) bool { return h.Group == db.Group }); listed >= 0 {
-			i, err := backup.Holder(all[listed:], r.at)
-			return all[listed+i], all[listed+i+1:], err
-		}
-	}
-	h, err := r.from.History(ctx, db, view)
-	return h, nil, err
-}
-
-// latestSettings follows a database through its rescues. Each makes a new group, and revocations go on there.
-func (r *recovery) latestSettings(ctx context.Context, h *backup.History, later []*backup.History) (
-	multiraft.Settings, error) {
-	for _, next := range later {
-		settings, err := r.from.settings(ctx, next)
-		if err != nil {
-			return multiraft.Settings{}, err
-		} else if settings.Origin.Group == 0 { // another database has taken the name
-			break
-		} else if settings.Origin.Group != h.Group { // the group between them was never saved
-			return multiraft.Settings{}, backup.ErrDamaged
-		}
-		h = next
-	}
-	return r.from.settings(ctx, h)
-}
-
 // rebuild settles for the last state before a gap, and says so.
-func (r *recovery) rebuild(ctx context.Context, db backup.Database, f *scratch, settings multiraft.Settings,
-	result *Recovered) error {
-	reached, err := r.from.packs.Restore(ctx, db, r.at, r.listed, f)
-	for gap, ok := errors.AsType[*backup.Gap](err); ok && gap.Before != nil; gap, ok = errors.AsType[*backup.Gap](err) {
-		result.Problem = endsEarly
-		if gap.Cause != nil {
+func (r *recovery) rebuild(ctx context.Context, db backup.Database, f *scratch, result *Recovered) (backup.Point, error) {
+	reached, gap, err := r.from.packs.RestoreNearest(ctx, db, r.at, r.listed, f)
+	if gap != nil {
+		if result.Problem = endsEarly; gap.Cause != nil {
 			result.Problem += ": " + gap.Cause.Error()
 		}
-		before, _ := backup.ParseAt(gap.Before.Bookmark)
-		reached, err = r.from.packs.Restore(ctx, db, before, r.listed, f)
 	}
-	if err != nil {
-		return unreadable(err)
-	}
-	result.Mark = new(db.Mark(reached))
-	return r.create(ctx, db.Name, f, settings)
+	return reached, unreadable(err)
 }

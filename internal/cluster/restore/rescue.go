@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
@@ -22,10 +20,6 @@ import (
 type consultation struct {
 	*Backup
 	since time.Time
-
-	readEnds sync.Once
-	ends     []backup.End
-	endsErr  error
 }
 
 // Consult implements [rescue.Archive].
@@ -70,36 +64,33 @@ func (c *consultation) tenant(ctx context.Context, a *reader, name string, group
 	if err != nil {
 		return saved, err
 	}
-	all, err := a.Histories(ctx, name, view)
+	lives, err := a.Lives(ctx, name, view)
 	if err != nil {
 		return saved, err
 	}
-	last := -1 // of the group and those that rescues have made from it
-	for i, h := range all {
-		if last < 0 && h.Group != group {
+	var last *backup.Life // of the group and those that rescues have made from it
+	for _, l := range lives {
+		switch {
+		case l.Group == group || l.Settings.Origin.Group == group:
+			last, group = l, l.Group
+		case last != nil && last.Described && l.Described && l.Settings.Origin.Group == 0:
+			saved.Deleted = true // or the name would not have been free
+			continue
+		default:
 			continue
 		}
-		settings, err := a.settings(ctx, h)
-		if unlessDamaged(err) != nil {
-			return saved, err
-		} else if last >= 0 && settings.Origin.Group != all[last].Group {
-			break
-		}
-		last, saved.MaxSize, saved.MaxSizeVersion = i, settings.MaxSize, settings.MaxSizeVersion
-		saved.Suspension, saved.SuspensionVersion = settings.Suspension, settings.SuspensionVersion
-		if ranges := h.Ranges(); len(ranges) > 0 {
+		saved.MaxSize, saved.MaxSizeVersion = l.Settings.MaxSize, l.Settings.MaxSizeVersion
+		saved.Suspension, saved.SuspensionVersion = l.Settings.Suspension, l.Settings.SuspensionVersion
+		saved.Deleted = l.Ending == backup.Deleted
+		if ranges := l.Hopeful().Ranges(); len(ranges) > 0 {
 			to := ranges[len(ranges)-1].To
-			saved.At = membership.Origin{Group: h.Group, Term: to.Term, Index: to.Index}
+			saved.At = membership.Origin{Group: l.Group, Term: to.Term, Index: to.Index}
 		}
 	}
-	if last < 0 || c.View().Rescues == 0 { // a directory that was never rebuilt has missed no deletion
-		return saved, nil
-	}
-	c.readEnds.Do(func() { c.ends, c.endsErr = a.Ends(ctx) })
-	saved.Deleted = slices.ContainsFunc(all[last:], func(h *backup.History) bool {
-		return slices.ContainsFunc(c.ends, func(e backup.End) bool { return e.Group == h.Group })
-	})
-	return saved, c.endsErr
+	erased, err := a.Erased(ctx)
+	// A directory that was never rebuilt has missed no deletion.
+	saved.Deleted = (saved.Deleted || erased[group]) && c.View().Rescues > 0
+	return saved, err
 }
 
 // Fetch implements [rescue.Archive].

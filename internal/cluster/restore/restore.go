@@ -44,6 +44,8 @@ const (
 	callMend     rpc.Method[hole, *backup.Object]        = "backup-mend"
 	callProgress rpc.Method[rpc.None, []Progress]        = "backup-progress"
 	callRelease  rpc.Method[retained, map[uint64]uint64] = "backup-releasable"
+	callForget   rpc.Method[[]uint64, bool]              = "backup-forget"
+	callSaveEnd  rpc.Method[uint64, rpc.None]            = "backup-end"
 	// These must reach the group's leader.
 	callSaved   rpc.Method[want, saved]       = "backup-saved"
 	callOrder   rpc.Method[order, orderState] = "backup-restore"
@@ -71,6 +73,7 @@ type Host interface {
 	Tap(*commit.Buffer)
 	Retain(commit.Retention)
 	Release(indexes map[uint64]uint64)
+	LastState(ctx context.Context, group uint64) (multiraft.Committed, error)
 	PinCommitted(ctx context.Context, group uint64) (multiraft.Pinned, error)
 	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
 }
@@ -80,7 +83,7 @@ type Migrations interface {
 	// Save returns the migrations and holds, for the methods that install them.
 	Save(ctx context.Context) (json.RawMessage, error)
 	InstallHolds(ctx context.Context, saved json.RawMessage) error
-	InstallMigrations(ctx context.Context, saved json.RawMessage) error
+	InstallMigrations(ctx context.Context, saved json.RawMessage, later ...json.RawMessage) error
 	// Pending returns the migrations that a file would get under a name.
 	Pending(ctx context.Context, name string, f *disk.Temp) ([]string, error)
 	CatchUp(ctx context.Context, name string)
@@ -96,6 +99,7 @@ type Options struct {
 	Groups     *remote.Groups
 	Tenants    *tenants.Tenants
 	Host       Host
+	Shelf      Shelf
 	Migrations Migrations
 	Secret     *auth.Secret // nil on an insecure cluster
 	// TempDir lies in DataDir, and is emptied at each start but for SpoolDir.
@@ -138,6 +142,8 @@ func New(o Options) *Backup {
 	callProbe.Handle(b.Peers, b.probe)
 	callReport.Handle(b.Peers, b.report)
 	callSaved.Handle(b.Peers, b.savedHere)
+	callForget.Handle(b.Peers, b.forgetHere)
+	callSaveEnd.Handle(b.Peers, b.saveEndHere)
 	callMend.Handle(b.Peers, b.mendHere)
 	callRelease.Handle(b.Peers, b.releasableHere)
 	callOrder.Handle(b.Peers, b.orderHere)
@@ -152,7 +158,7 @@ func New(o Options) *Backup {
 			return nil
 		}))
 	}
-	callFlush.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.Flush(ctx) }))
+	callFlush.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.FlushEnds(ctx) }))
 	callRecovery.Handle(b.Peers, func(context.Context, rpc.None) (*Recovery, error) {
 		return b.recovery.Load().progress(), nil
 	})
@@ -303,6 +309,6 @@ func (b *Backup) upNodes() (nodes []string) {
 
 // A reader is an archive that is open for restores, with the footers of all nodes' packs.
 type reader struct {
-	*backup.Archive
+	backup.Catalog
 	packs *backup.Packs
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
@@ -83,7 +84,7 @@ func (b *Backup) Restore(ctx context.Context, q Rewind) (done Rewound, err error
 		done.Unchanged = "it does not have " + q.BeforeMigration
 	}
 	if q.At != "" || q.Undo {
-		return b.follow(ctx, r, order{q, rand.Text(), r.Group})
+		return b.follow(ctx, r, order{Rewind: q, ID: rand.Text(), Group: r.Group})
 	}
 	return done, b.tellDirectory(ctx, q)
 }
@@ -105,6 +106,8 @@ type order struct {
 	Rewind
 	ID    string
 	Group uint64
+	// Since is an index that the group had reached before the order was first given. Release 0.1.0 sends none.
+	Since uint64
 }
 
 // An orderState is a leader's answer. Errors travel in it, since those of a call ask for another attempt.
@@ -144,7 +147,12 @@ func (s orderState) Unwrap() error {
 }
 
 // follow asks whoever leads a group until an order has ended.
-func (b *Backup) follow(ctx context.Context, r route.Route, o order) (Rewound, error) {
+func (b *Backup) follow(ctx context.Context, r route.Route, o order) (_ Rewound, err error) {
+	if o.Since, _, err = remote.AtLeader(ctx, b.o.Groups, r, callApplied, r.Group); errors.Is(err, multiraft.ErrDeleted) {
+		return Rewound{}, outcome.NoDatabase(o.Name)
+	} else if err != nil {
+		return Rewound{}, systemsql.Harmless(err)
+	}
 	mayHaveBegun := false
 	for answered := time.Now(); ; {
 		s, _, err := remote.AtLeader(ctx, b.o.Groups, r, callOrder, o)

@@ -18,8 +18,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
-	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -164,7 +162,7 @@ func (s *source) Document(ctx context.Context, db backup.Database) (any, error) 
 	}
 	if shard, ok := shardOf(s.View().Topology, db.Group); ok {
 		entries, err := s.Directory().Locations(ctx, shard)
-		list := &backup.List{From: shard.From, To: shard.To}
+		list := &backup.List{From: shard.From, To: shard.To, Rescues: s.View().Rescues}
 		for _, e := range entries {
 			list.Databases = append(list.Databases,
 				backup.Listed{Database: backup.Database{Name: e.Name, Group: e.Group}, Hash: topology.Hash(e.Name)})
@@ -177,17 +175,7 @@ func (s *source) Document(ctx context.Context, db backup.Database) (any, error) 
 	if !ok {
 		return nil, &multiraft.NotLeaderError{}
 	}
-	return &backup.Settings{Name: db.Name, Config: (&multiraft.Config{Settings: settings}).Append(nil)}, nil
-}
-
-// decodeSettings undoes Document.
-func decodeSettings(saved backup.Settings) (multiraft.Settings, error) {
-	d := codec.NewDecoder(saved.Config)
-	config := membership.Decode(&d)
-	if err := d.Err(); err != nil {
-		return config.Settings, fmt.Errorf("the settings of %q: %w", saved.Name, err)
-	}
-	return config.Settings, nil
+	return &backup.Settings{Name: db.Name, Config: backup.EncodeSettings(settings)}, nil
 }
 
 func (s *source) rootList(ctx context.Context) (*backup.List, error) {
@@ -199,7 +187,8 @@ func (s *source) rootList(ctx context.Context) (*backup.List, error) {
 		return nil, err
 	}
 	revoked, err := json.Marshal(s.View().Revoked)
-	return &backup.List{Parts: map[string]json.RawMessage{migrationsPart: migrations, revokedPart: revoked}}, err
+	parts := map[string]json.RawMessage{migrationsPart: migrations, revokedPart: revoked}
+	return &backup.List{Parts: parts, Rescues: s.View().Rescues}, err
 }
 
 // Ended reports whether the directory no longer has a database.

@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // DefaultKeep is how long history is to be kept, unless the operator says.
@@ -152,6 +153,9 @@ func (b *Backup) set(ctx context.Context, old, next topology.Backup) error {
 		case next.Archive:
 			t.Backup.Keep = next.Keep
 		case old.Archive:
+			if old.Archive != "" && t.Allows(format.Third) {
+				t.Former = append(slices.Clip(t.Former), topology.Former{Archive: old.Archive, Until: time.Now().Add(old.Keep).Unix()})
+			}
 			t.Backup = next
 		default:
 			return fmt.Errorf("%w: another request has just changed the backup", outcome.ErrRefused)
@@ -224,7 +228,7 @@ func (b *Backup) open(ctx context.Context) (*reader, error) {
 	if err != nil {
 		return nil, refusal(err)
 	}
-	r := &reader{a, a.Packs(nil)}
+	r := &reader{a.Catalog(), a.Packs(nil)}
 	b.reader.Store(r)
 	return r, nil
 }

@@ -42,6 +42,7 @@ type creation struct {
 	ids   []uint64               // every group id that it drew
 	// restored is set if the file has been a database of Flotilla's, and has the settings to give it.
 	restored *multiraft.Settings
+	founded  func(ctx context.Context, group uint64) error // may be nil
 }
 
 // Create makes a database: an empty one, or a copy of the SQLite file. When it returns nil the
@@ -69,12 +70,13 @@ func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader, admit func
 
 // CreateFrom is Create for a file that has been a database of Flotilla's, byte for byte. It is not checked,
 // and no migration is run. The settings' NotBefore stays the epoch of its tokens, unless it is zero or the
-// name has had a later one.
-func (t *Tenants) CreateFrom(ctx context.Context, db Ref, file io.Reader, settings multiraft.Settings) error {
+// name has had a later one. Unless founded is nil, it must succeed before the database is published.
+func (t *Tenants) CreateFrom(ctx context.Context, db Ref, file io.Reader, settings multiraft.Settings,
+	founded func(ctx context.Context, group uint64) error) error {
 	if err := t.groups.CheckName(db.Name); err != nil {
 		return err
 	}
-	return (&creation{Tenants: t, restored: &settings}).run(ctx, db, file)
+	return (&creation{Tenants: t, restored: &settings, founded: founded}).run(ctx, db, file)
 }
 
 func (cr *creation) run(ctx context.Context, db Ref, file io.Reader) error {
@@ -98,6 +100,11 @@ func (cr *creation) run(ctx context.Context, db Ref, file io.Reader) error {
 		// From here on it does not matter whether the caller stays. Giving up on a node that is
 		// making its replica would leave that replica to appear after it was destroyed.
 		err = systemsql.Harmless(cr.found(context.WithoutCancel(ctx)))
+	}
+	if err == nil && cr.founded != nil {
+		noting, cancel := context.WithTimeout(ctx, env.Patience)
+		err = cr.founded(noting, cr.entry.Group)
+		cancel()
 	}
 	if err == nil {
 		err = auth.Standing(ctx)

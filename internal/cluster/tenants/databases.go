@@ -70,12 +70,17 @@ func pageOf(entries []directory.Entry, more bool) DatabasePage {
 // no write can land on the old database once a new one may exist. If this node dies in between, the
 // janitor of any replica frees the name.
 func (t *Tenants) Delete(ctx context.Context, db Ref) error {
+	return t.DeleteSaved(ctx, db, func(uint64, string) bool { return false })
+}
+
+// DeleteSaved is Delete, and asks save after the tombstone whether the backup needs the replicas no more.
+func (t *Tenants) DeleteSaved(ctx context.Context, db Ref, save func(group uint64, leader string) bool) error {
 	name := db.Name
 	r, err := t.resolve(ctx, db)
 	if err != nil {
 		return err
 	}
-	tombstone, _, err := remote.AtLeader(ctx, t.groups, r, callTombstone, r.Group)
+	tombstone, leader, err := remote.AtLeader(ctx, t.groups, r, callTombstone, r.Group)
 	// The time limit may fall within an attempt, which makes the outcome unknown.
 	if (errors.Is(err, outcome.ErrNotApplied) || errors.Is(err, outcome.ErrUnknown)) &&
 		t.vanished(ctx, r) {
@@ -100,7 +105,7 @@ func (t *Tenants) Delete(ctx context.Context, db Ref) error {
 		return err
 	}
 	t.tellEnd(End{Name: name, Route: r, Deleted: true})
-	return t.finishDeletion(ctx, name, r, tombstone)
+	return t.finishDeletion(ctx, name, r, tombstone, tombstone != nil && save(r.Group, leader))
 }
 
 // deleteVanished frees a name whose group has no replica in reach. Those may return and serve until
@@ -111,7 +116,7 @@ func (t *Tenants) deleteVanished(ctx context.Context, name string, r route.Route
 		return fmt.Errorf("%w: %q has no replica to record its deletion, so every node must hear "+
 			"of it; start or remove those that are down: %v", outcome.ErrRefused, name, err)
 	}
-	deleting := t.finishDeletion(ctx, name, r, nil)
+	deleting := t.finishDeletion(ctx, name, r, nil, false)
 	// Until the name was free, any node could look it up again.
 	if err := t.forgetEverywhere(context.WithoutCancel(ctx), name); err != nil && deleting == nil {
 		return fmt.Errorf("%w: %q is deleted, but a node has not heard so; restart it before the "+
@@ -133,9 +138,9 @@ func (t *Tenants) forgetEverywhere(ctx context.Context, name string) error {
 }
 
 func (t *Tenants) finishDeletion(ctx context.Context, name string, r route.Route,
-	tombstone *multiraft.Config) error {
+	tombstone *multiraft.Config, saved bool) error {
 	mark := crand.Text()
-	e, err := t.janitor.Bury(context.WithoutCancel(ctx), name, r, tombstone, mark)
+	e, err := t.janitor.BurySaved(context.WithoutCancel(ctx), name, r, tombstone, mark, saved)
 	if err != nil {
 		return fmt.Errorf("%w: %q is deleted, but its name is not free yet: %v", outcome.ErrUnknown,
 			name, err)

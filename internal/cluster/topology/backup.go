@@ -18,3 +18,10 @@ type Recovered struct {
 	// At is a time in UTC, or empty for the latest state.
 	At string `json:"at,omitempty"`
 }
+
+// A Former is an archive that the cluster has left, and that is to be told of the first revocation which it misses.
+type Former struct {
+	Archive string `json:"archive"`
+	// Until is when its history is past keeping, in Unix seconds. From then on one attempt is enough.
+	Until int64 `json:"until"`
+}

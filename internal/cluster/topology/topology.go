@@ -51,9 +51,11 @@ type Topology struct {
 	// Founding is a digest of the --init that the cluster was founded with. Older ones have none.
 	Founding string `json:"founding,omitempty"`
 	// Migrations changes with the released migrations, so that no cell has to poll the root for them.
-	Migrations uint64    `json:"migrations,omitempty"`
-	Backup     Backup    `json:"backup,omitzero"`
-	Recovered  Recovered `json:"recovered,omitzero"`
+	Migrations uint64 `json:"migrations,omitempty"`
+	Backup     Backup `json:"backup,omitzero"`
+	// Former is empty before format.Third.
+	Former    []Former  `json:"former,omitempty"`
+	Recovered Recovered `json:"recovered,omitzero"`
 }
 
 // State is what an operator has decided about a node. Whether it is alive is not recorded.

@@ -23,6 +23,8 @@ const (
 	Reason = "reason"
 	// Forked begins the reason of a copy against which nothing that its group commits is proof.
 	Forked = "its history may differ from its database's"
+	// Unsaved is the reason of a copy that only the backup or an operator purges.
+	Unsaved = "the database is deleted, and the backup may lack its last writes"
 	// nameSuffix is that of an empty file that names a copy whose data is staged, or all in the log.
 	nameSuffix = ".db-name"
 	// survivorMark is an empty file in the copy of a replica that a rescue made its whole group.
@@ -57,7 +59,7 @@ func (c Copy) WasAt(dir string) bool { return c.dir == dir }
 // KnownTo reports whether a configuration is of the group that the copy was last a part of. Those
 // whom a rescue left behind may have gone on too, and know nothing of the survivor's later writes.
 func (c *Copy) KnownTo(config *membership.Config) bool {
-	return !c.Forked() && (c.Reason != unconfirmed || config.Deleted) &&
+	return !c.Forked() && c.Reason != Unsaved && (c.Reason != unconfirmed || config.Deleted) &&
 		(!c.Survivor || config.Rescue.Survivor == c.Replica)
 }
 
@@ -111,7 +113,7 @@ func (d *Dir) describe(set int, reason string, now time.Time) error {
 	if err := d.fs.MkdirAll(dir); err != nil {
 		return err
 	}
-	text := fmt.Sprintf("%s\n%s\n", now.UTC().Format(time.RFC3339), reason)
+	text := fmt.Sprintf("%s\n%s\n", now.UTC().Format(time.RFC3339Nano), reason)
 	if err := disk.WriteFile(d.fs, path.Join(dir, Reason), []byte(text)); err != nil {
 		return err
 	}

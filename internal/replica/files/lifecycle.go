@@ -201,7 +201,6 @@ func (f *File) Publish(done func()) {
 // Destroy removes the file and its stream. The replica must have ended. done is called once no
 // restart would bring it back.
 func (f *File) Destroy(done func()) {
-	f.s.tap.tellEnd(f)
 	f.closeForGood()
 	f.setUnfolded(0)
 	f.become(obsolete)

@@ -65,13 +65,6 @@ func (t tap) tell(f *File, unit entries.Unit, last *pb.Entry) {
 	}
 }
 
-// tellEnd comes just before the file is destroyed.
-func (t tap) tellEnd(f *File) {
-	if c := f.owner.Config(); t.buffer != nil && c.Deleted && !c.System() && f.Readable(f.log.Applied()) {
-		t.buffer.AddEnd(commit.End{Group: f.group, Name: c.Name, Position: f.Position()})
-	}
-}
-
 // Changed returns the last entry up to [File.Whole] that changed the file.
 func (f *File) Changed() uint64 { return max(f.baseChanged, f.lastDelta) }
 

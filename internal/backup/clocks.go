@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/commit"
+)
+
+// A time stands for a state only as far as the stamps rise with the index. Where they fall, a clock was wrong, and
+// nothing tells whether it was fast before or slow after.
+
+// stampSlack is how far a stamp may fall, in microseconds, with right clocks: one that is read from a replica's log is
+// of the proposal, and the one before may be of its commit.
+const stampSlack = int64(2 * time.Second / time.Microsecond)
+
+var errClock = errors.New("a node's clock was wrong, so that time does not tell which writes came before it")
+
+// stamps calls visit with the index and time of each change in a log that follows an index. It passes over damage.
+func (a *Archive) stamps(ctx context.Context, log Object, after uint64, visit func(Point)) error {
+	err := a.readLog(ctx, log, after, func(run io.Reader) error {
+		for c, err := range commit.Decode(run) {
+			if err != nil {
+				return err
+			} else if c.Index > after {
+				visit(Point{Index: c.Index, Time: c.Time})
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// markAt returns the state that a history had at a time, or nil if that is not saved.
+func (a Catalog) markAt(ctx context.Context, h *History, at At) (_ *Mark, err error) {
+	chain, gap := h.chainTo(at)
+	if gap != nil {
+		return nil, nil
+	}
+	reached := chain.End()
+	if i := slices.IndexFunc(chain, func(o Object) bool { return !at.includes(o.To) }); i > 0 {
+		reached = chain[i-1].To
+		err = a.stamps(ctx, chain[i], reached.Index, func(p Point) {
+			if at.includes(p) {
+				reached = p
+			}
+		})
+	}
+	return new(h.Mark(reached)), err
+}
+
+// checkClocks fails with a [Gap] if the stamps around the state that a replay to a time has reached are in doubt.
+func (r *replay) checkClocks(ctx context.Context, a *Archive, h *History, chain Chain) error {
+	if r.target.Time.IsZero() {
+		return nil
+	}
+	gap := func(before, after Point) error {
+		return &Gap{Name: h.Name, Cause: errClock, Before: new(h.Mark(before)), After: new(h.Mark(after))}
+	}
+	highest, witnessed := r.highest, false
+	var later []Point
+	for _, o := range slices.Concat(h.Bases, h.Logs) {
+		if o.To.Index > r.reached.Index {
+			later = append(later, o.To)
+		} else if o.Kind == Log && o.To.Index <= chain[0].To.Index && o.To.Time > highest.Time {
+			highest = o.To
+		}
+		witnessed = witnessed || o.To.Index >= r.reached.Index && !o.stored.IsZero() && o.stored.Before(r.target.Time)
+	}
+	if r.reached.Time < highest.Time-stampSlack && !witnessed { // its last change may have come after the time
+		return gap(highest, r.reached)
+	}
+
+	// The first change that is left out may have come before it.
+	var next, furthest Point
+	lowest := time.Now().UnixMicro()
+	see := func(p Point) {
+		if next.Index == 0 {
+			next, furthest = p, p
+		}
+		if lowest = min(lowest, p.Time); r.target.includes(p) && p.Index > furthest.Index {
+			furthest = p
+		}
+	}
+	rest := slices.DeleteFunc(slices.Clone(chain), func(o Object) bool { return o.To.Index <= r.reached.Index })
+	for _, log := range rest[:min(len(rest), 2)] {
+		if err := a.stamps(ctx, log, r.reached.Index, see); err != nil {
+			return err
+		}
+	}
+	if next.Index == 0 {
+		return nil
+	}
+	for _, p := range later {
+		if p.Index > next.Index {
+			see(p)
+		}
+	}
+	if lowest < next.Time-stampSlack {
+		return gap(r.reached, furthest)
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// namesakeIn returns the bookmark that a refusal offers for an earlier database of a name.
+func (s *site) namesakeIn(refusal string) string {
+	s.t.Helper()
+	_, bookmark, ok := strings.Cut(refusal, "all the same, give --at ")
+	if !ok {
+		s.t.Fatalf("no namesake is refused: %s", refusal)
+	}
+	return strings.Fields(bookmark)[0]
+}
+
+func (s *site) setAside() []struct{ Node, ID string } {
+	var list struct{ Copies []struct{ Node, ID string } }
+	s.must(s.node().Admin(http.MethodGet, "/v1/set-aside", nil, &list))
+	return list.Copies
+}
+
+func (s *site) purgeAll() {
+	for _, c := range s.setAside() {
+		s.must(s.node().Admin(http.MethodDelete, "/v1/set-aside/"+c.Node+"/"+c.ID, nil, nil))
+	}
+}
+
+func (s *site) wantNone(name string) {
+	s.t.Helper()
+	if _, err := s.node().Describe(name); harness.Status(err) != http.StatusNotFound {
+		s.t.Errorf("%s should not exist: %v", name, err)
+	}
+}
+
+func TestWritesThatRaceADeletionOutlastAPowerLoss(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	var writers sync.WaitGroup
+	acknowledged := make([]int, 4)
+	for i := range acknowledged {
+		writers.Go(func() {
+			for _, err := s.node().Exec("acme", insert); err == nil; _, err = s.node().Exec("acme", insert) {
+				acknowledged[i]++
+			}
+		})
+	}
+	s.bookmark("acme")
+	s.must(s.node().Delete("acme"))
+	writers.Wait()
+	s.restart(harness.Kill)
+	s.awaitSaved()
+	s.want(0, "Undeleted", "db undelete acme")
+	want := acknowledged[0] + acknowledged[1] + acknowledged[2] + acknowledged[3]
+	if got := s.exec("acme", "SELECT count(*) FROM t")[0][0].(int64); got < int64(want) {
+		t.Errorf("it has %d of %d acknowledged rows", got, want)
+	}
+}
+
+func TestADeletionIsDatedByItsCommitAndOutlastsAPowerLoss(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("early", "late", "unsaved")
+	s.start()
+	s.must(s.node().Delete("early"))
+	s.bucket.Set(storetest.Cut)
+	s.must(s.node().Delete("unsaved"))
+	between := now()
+	s.bucket.Set(storetest.None)
+	s.awaitSaved()
+	s.create("brief")
+	s.must(s.node().Delete("brief"))
+	s.must(s.node().Delete("late"))
+	s.restart(harness.Kill)
+	s.awaitSaved()
+
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --at "+between, "--from", s.bucket.URL)
+	s.wantRows("late", 0)
+	s.destroy().want(0, "Recovered 0 of 0", "backup recover --from", s.bucket.URL)
+}
+
+func TestNamesakesOfAnOutageKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("shop")
+	s.start()
+	s.must(s.node().Delete("shop"))
+	s.awaitOutput("shop", "db undelete")
+	s.bucket.Set(storetest.Full)
+	s.create("shop", "acme")
+	s.want(1, "NOT_RESTORABLE", "db fork shop other --at", now())
+	s.bucket.Set(storetest.Cut)
+	s.awaitState("behind")
+	s.exec("shop", insert)
+	s.must(s.node().Delete("shop"))
+	s.restart(harness.Stop)
+	s.must(s.node().Delete("acme"))
+	s.create("acme")
+	s.exec("acme", insert, insert)
+	s.bucket.Set(storetest.None)
+	s.awaitSaved()
+
+	s.want(0, "Undeleted", "db undelete shop")
+	s.wantRows("shop", 1)
+	s.wantExport("acme", 2)
+	s.wantExport("acme", 2, "--at", now())
+	harness.Kill(s.Nodes[1:]...)
+	s.awaitOutput("Rescued 2 of 2", rescueAll)
+	s.wantRows("acme", 2)
+}
+
+func TestAnUndeleteKeepsASuspension(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.want(0, "", "db suspend acme --writes-only")
+	s.want(0, "", "db fork acme other --at", s.bookmark("acme"))
+	s.must(s.node().Delete("acme"))
+	s.want(0, "", "db undelete acme")
+	s.want(0, "WRITES SUSPENDED", "db describe acme")
+	if out := s.want(0, "", "db describe other"); strings.Contains(out, "SUSPENDED") {
+		t.Errorf("a fork is suspended:\n%s", out)
+	}
+}
