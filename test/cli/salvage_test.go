@@ -42,7 +42,7 @@ func forget(t *testing.T, dir string, chosen func(name string) bool) {
 	write(t, dir, salvage.ReportName, string(text))
 }
 
-// One salvage is from before some databases were deleted, and the others have only Flotilla's own.
+// One salvage is from before some databases were deleted, and the others have no copy under those names.
 func TestSalvageBringsNoDeletedDatabaseBack(t *testing.T) {
 	t.Parallel()
 	c, dir := harness.Start(t, harness.Options{}), t.TempDir()
@@ -65,7 +65,7 @@ func TestSalvageBringsNoDeletedDatabaseBack(t *testing.T) {
 	harness.Kill(c.Nodes...)
 	for _, n := range c.Nodes[:2] {
 		o.want(0, line("salvage", n.Dir, in(n.Name)))
-		forget(t, in(n.Name), func(name string) bool { return name[0] != '_' })
+		forget(t, in(n.Name), func(name string) bool { return name[0] != '_' && name != "kept" })
 	}
 
 	o.want(3, line("salvage --choose", in("away"), in("n1"), in("n2"), in("newest")),
