@@ -36,7 +36,7 @@ The totals are of the last 90 days. With --from or --to there is a line for each
 			if err != nil {
 				return err
 			}
-			return r.printUsage(report, usage.Page{Databases: []usage.Report{report}, SilentNodes: report.SilentNodes})
+			return r.printUsage(report, usage.Page{Databases: []usage.Report{report}, Doubts: report.Doubts})
 		}),
 	}
 	cmd.Flags().StringVar(&days.From, "from", "", "the first `day`, as in 2027-01-01")
@@ -70,8 +70,10 @@ func (r *remote) printUsage(value any, page usage.Page) (err error) {
 	}
 	if err == nil && len(page.MissingCells) > 0 {
 		err = exitError{exitPartial, fmt.Errorf("the databases of cells %v are missing", page.MissingCells)}
+	} else if len(page.IncompleteDays) > 0 { // no other try would find more
+		fmt.Fprintf(r.errs, "A node has lost up to a minute of its counts on %s.\n", strings.Join(page.IncompleteDays, ", "))
 	} else if err == nil && page.Incomplete {
-		err = exitError{exitPartial, errors.New("some sizes are not known yet, and those databases come last; try again")}
+		err = exitError{exitPartial, errors.New("the root does not answer, or some sizes are not known yet; try again")}
 	}
 	return err
 }

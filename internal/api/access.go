@@ -129,6 +129,8 @@ func (s *Server) guarded(next http.HandlerFunc) http.HandlerFunc {
 				return
 			}
 			trust(r, true)
+			clientsTurn(w, r, who.TokenID)
+			defer clientsTurn(w, r, who.TokenID)
 			next(w, r)
 		}
 		if who.Scope != "" {
@@ -152,7 +154,7 @@ func inForce(next http.HandlerFunc) http.HandlerFunc {
 			fail(w, r, p)
 			return
 		}
-		if c.act != nil {
+		if nodesTurn(r, c.who.TokenID); c.act != nil {
 			logged := make(chan struct{})
 			c.act.Begin(func() { close(logged) })
 			<-logged

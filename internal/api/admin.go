@@ -41,6 +41,7 @@ type Cluster interface {
 	Verify(ctx context.Context, name string) (cluster.Verification, error)
 	Revoke(ctx context.Context, db cluster.Ref) error
 	RevokeToken(ctx context.Context, id string) error
+	Issuer() string
 	TokenEpoch(ctx context.Context, name string) (int64, error)
 	SetMaxSize(ctx context.Context, db cluster.Ref, size int64) error
 

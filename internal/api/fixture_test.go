@@ -171,3 +171,5 @@ func newSecret(t *testing.T) (*auth.Secret, func(auth.Claims) string) {
 		return token
 	}
 }
+
+func (*fakeCluster) Issuer() string { return "" }

@@ -38,7 +38,8 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 	case endpoint == "v2" || endpoint == "v3":
 		serveVersion(w, r, name)
 	case endpoint == "" && isUpgrade(r):
-		trust(r, false) // until its hello
+		trust(r, false)    // until its hello
+		nodesTurn(r, name) // sockets have a share of their own
 		if p := s.sockets.Serve(w, r, name, socketClient{connOf(r)}); p != nil {
 			fail(w, r, p)
 		}
@@ -62,7 +63,7 @@ func (s *Server) serveCall(
 		fail(w, r, p)
 		return
 	}
-	if r.URL.RawQuery == "unbilled" {
+	if clientsTurn(w, r, name); r.URL.RawQuery == "unbilled" {
 		grant = grant.Unbilled()
 	}
 	if size := uint64(r.ContentLength); size > admission.Small { // or unknown
@@ -82,7 +83,9 @@ func (s *Server) serveCall(
 		if c := connOf(r); c != nil {
 			visit.Conn, x.From = c.Conn, c.RemoteAddr()
 		}
+		nodesTurn(r, name)
 		response, client = s.tracker.Do(visit)
+		clientsTurn(w, r, name)
 	case p.Code == admission.NotApplied.Code:
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(linger))
 		response = s.controller.Refuse(x, io.MultiReader(bytes.NewReader(body), r.Body))

@@ -253,3 +253,24 @@ func TestASocketThatSendsRequestsNeedsNoPong(t *testing.T) {
 		}
 	}
 }
+
+func TestOneDatabaseCannotTakeAllConnections(t *testing.T) {
+	secret, sign := newSecret(t)
+	for name, header := range map[string]string{"plain": "", "through net/http": "Origin: http://x\r\n"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const connections = 8
+			f := start(t, Options{Secret: secret, MaxConnections: connections})
+			call := "POST /db/greedy/v2/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " +
+				sign(auth.Claims{Database: "greedy"}) + "\r\n" + header + "Content-Length: 2\r\n\r\n{}"
+			for range connections {
+				conn := f.connect(call)
+				_, err := http.ReadResponse(bufio.NewReader(conn), nil)
+				check(t, err)
+				io.WriteString(conn, call[:len(call)-1])
+			}
+			f.client.Timeout = 20 * time.Second // the others have 30 s for their bodies
+			f.expect(f.do("POST /db/acme/v2/pipeline", nil, "Authorization", "Bearer "+sign(auth.Claims{Database: "acme"})), 200, "")
+		})
+	}
+}

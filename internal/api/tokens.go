@@ -83,6 +83,7 @@ func (s *Server) sign(r *http.Request, claims auth.Claims, ttl lifetime) (int, a
 	if err := standing(r); err != nil { // the epoch may have been long in coming
 		return 0, nil, err
 	}
+	claims.Cluster = s.o.Cluster.Issuer()
 	token, err := s.o.Secret.Issue(claims, time.Duration(ttl))
 	id := auth.IDOf(token)
 	annotate(r, "made", id)

@@ -15,6 +15,9 @@ type Revoked struct {
 	// Through is the latest expiry, in Unix seconds, of the ids that have been dropped. It revokes every
 	// token that expires no later, so a clock that is wrong or set back brings none to life.
 	Through int64 `json:"through,omitempty"`
+	// Clusters are the ids of those whose revocations are in the list, as after a recovery. Only such a cluster's
+	// tokens can be taken, beside one's own.
+	Clusters []string `json:"clusters,omitempty"`
 }
 
 const (
@@ -37,14 +40,22 @@ func (r Revoked) Union(other Revoked) Revoked {
 	slices.SortFunc(ids, func(a, b string) int {
 		return cmp.Or(cmp.Compare(expiryOf(a), expiryOf(b)), cmp.Compare(a, b))
 	})
-	return Revoked{slices.Compact(ids), max(r.Through, other.Through)}
+	clusters := slices.Concat(r.Clusters, other.Clusters)
+	slices.Sort(clusters)
+	return Revoked{slices.Compact(ids), max(r.Through, other.Through), slices.Compact(clusters)}
+}
+
+// Of returns r as the list of a cluster.
+func (r Revoked) Of(cluster string) Revoked {
+	r.Clusters = append(slices.Clip(r.Clusters), cluster)
+	return r
 }
 
 // With returns r with one more id, and without some that have expired.
 func (r Revoked) With(id string, now time.Time) (Revoked, error) {
 	next := r.Union(Revoked{IDs: []string{id}})
 	for len(next.IDs) > keptIDs && expiryOf(next.IDs[0]) < now.Unix() {
-		next = Revoked{next.IDs[1:], max(next.Through, expiryOf(next.IDs[0]))}
+		next.IDs, next.Through = next.IDs[1:], max(next.Through, expiryOf(next.IDs[0]))
 	}
 	if len(next.IDs) > max(maxIDs, len(r.IDs)) {
 		return r, ErrTooManyRevoked
@@ -83,6 +94,7 @@ type revokedSet struct {
 	digests      map[Digest]bool
 	through      int64
 	earlierAdmin bool
+	clusters     []string
 }
 
 // SetFloor sets the least epoch of all databases, which stands in for any that is lower.
@@ -95,7 +107,7 @@ func (r *Revocations) Floor() int64 { return r.floor.Load() }
 func (r *Revocations) SetRevoked(revoked Revoked) {
 	set := &revokedSet{
 		digests: make(map[Digest]bool, 2*len(revoked.IDs)), through: revoked.Through,
-		earlierAdmin: slices.Contains(revoked.IDs, EarlierAdmin),
+		earlierAdmin: slices.Contains(revoked.IDs, EarlierAdmin), clusters: revoked.Clusters,
 	}
 	for _, id := range revoked.IDs {
 		set.digests[digestOf(id)], set.digests[stemOf(id)] = true, true
@@ -108,6 +120,13 @@ func (r *Revocations) Revokes(t Identity) bool {
 	set := r.revoked.Load()
 	return set != nil && (set.digests[t.Digest] || set.digests[t.Stem] ||
 		t.EarlierAdmin && set.earlierAdmin || t.ExpiresAt != 0 && t.ExpiresAt <= set.through*1e6)
+}
+
+// Foreign reports whether a token is from a cluster whose revocations are unknown here. A node that has no
+// cluster yet cannot tell, and has nothing to serve.
+func (r *Revocations) Foreign(c Claims) bool {
+	set := r.revoked.Load()
+	return c.Cluster != "" && set != nil && !slices.Contains(set.clusters, c.Cluster)
 }
 
 // Judge returns [ErrExpired] or [ErrRevoked] if a token has ended by now. Whatever a token sets off asks

@@ -24,6 +24,7 @@ var (
 	ErrInvalid = errors.New("the token is malformed, has claims that this node does not know, or was " +
 		"not signed with this cluster's secret")
 	ErrNoEpoch = errors.New("tokens from `flotilla token --db` are no longer accepted")
+	ErrForeign = errors.New("the token was made by another cluster with the same secret")
 	ErrExpired = errors.New("the token has expired")
 )
 
@@ -35,7 +36,9 @@ type Claims struct {
 	ReadOnly bool
 	Admin    bool
 	Scope    Scope
-	Subject  string // who holds it, for the audit log
+	// Cluster is the id of the one that made it, or empty if any with the secret takes it.
+	Cluster string
+	Subject string // who holds it, for the audit log
 	// Epoch is the database's when the cluster made the token, which is good only while that stays
 	// the same. See [NextEpoch].
 	Epoch int64
@@ -48,7 +51,7 @@ func (c Claims) wellFormed() bool {
 	return c.Database != "" && c.Epoch > 0
 }
 
-// payload is Claims as JWT spells them. Of the registered claims it has only jti, sub and exp.
+// payload is Claims as JWT spells them. Of the registered claims it has only jti, sub, iss and exp.
 type payload struct {
 	jwt.RegisteredClaims
 	Database     string `json:"db,omitempty"`
@@ -60,7 +63,7 @@ type payload struct {
 }
 
 // knownClaims are all that a token may have. Any other may be meant to narrow its rights.
-var knownClaims = []string{"jti", "sub", "exp", "db", "ro", "admin", "scope", "iat_us", "epoch"}
+var knownClaims = []string{"jti", "sub", "iss", "exp", "db", "ro", "admin", "scope", "iat_us", "epoch"}
 
 // UnmarshalJSON refuses claims that are not known, or empty.
 func (p *payload) UnmarshalJSON(text []byte) error {
@@ -97,7 +100,8 @@ func (s *Secret) sign(c Claims, ttl time.Duration, mark string) (string, error) 
 	expiry := now.Add(ttl).Add(time.Second - 1)
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
 		RegisteredClaims: jwt.RegisteredClaims{
-			ID: mark + newID(expiry.Unix())[len(mark):], Subject: c.Subject, ExpiresAt: jwt.NewNumericDate(expiry),
+			ID: mark + newID(expiry.Unix())[len(mark):], Subject: c.Subject, Issuer: c.Cluster,
+			ExpiresAt: jwt.NewNumericDate(expiry),
 		},
 		Database:     c.Database,
 		ReadOnly:     c.ReadOnly,
@@ -184,6 +188,7 @@ func (v *Verifier) parse(token string) (Claims, error) {
 		Admin:    p.Admin,
 		Scope:    p.Scope,
 		Subject:  p.Subject,
+		Cluster:  p.Issuer,
 		Epoch:    p.Epoch,
 	}
 	switch {

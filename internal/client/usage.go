@@ -45,7 +45,8 @@ func (c *Client) usagePages(ctx context.Context, path string, params url.Values,
 			return all, err
 		}
 		all.Databases = append(all.Databases, page.Databases...)
-		all.SilentNodes = append(all.SilentNodes, page.SilentNodes...)
+		all.SilentNodes = slices.Compact(slices.Sorted(slices.Values(append(all.SilentNodes, page.SilentNodes...))))
+		all.IncompleteDays = page.IncompleteDays
 		all.MissingCells = slices.Compact(slices.Sorted(slices.Values(append(all.MissingCells, page.MissingCells...))))
 		if all.Incomplete = all.Incomplete || page.Incomplete; page.Next == "" || len(all.Databases) == most {
 			return all, nil

@@ -98,6 +98,14 @@ func (c *Cluster) Allows(version format.Version) bool {
 	return v != nil && v.Allows(version)
 }
 
+// Issuer returns the [auth.Claims.Cluster] of the tokens that this node makes. Release 0.1.0 refuses any.
+func (c *Cluster) Issuer() string {
+	if !c.Allows(format.Third) {
+		return ""
+	}
+	return c.members.View().Cluster
+}
+
 // KnownRevocations returns what this node judges tokens by. It follows the topology.
 func (c *Cluster) KnownRevocations() *auth.Revocations { return c.env.Revocations }
 

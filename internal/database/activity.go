@@ -2,7 +2,9 @@ package database
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +55,9 @@ type watch struct {
 
 // An origin is what a transaction shows between its calls.
 type origin struct {
+	id uint64 // that of its first call, if that was listed
+	// opener has sent its first call, and might send that again, until a second shows that the answer has arrived.
+	opener Origin
 	fate   *fate // nil until a call has left it open
 	began  time.Duration
 	sql    string
@@ -62,7 +67,17 @@ type origin struct {
 }
 
 // A fate is shared by all steps of a transaction. It goes to whoever ends that first: the client, or an operator.
-type fate struct{ atomic.Int32 }
+type fate struct {
+	atomic.Int32
+	// The first call has been answered with its response, or without one, which may have it sent again.
+	opened, refused atomic.Bool
+}
+
+// A listing is what a call keeps from one of its runs to the next, as when it moves to a reader or is staged.
+type listing struct {
+	id    uint64
+	began time.Duration
+}
 
 const (
 	undecided = iota
@@ -83,12 +98,12 @@ func (x *executor) show(t *tenant, j *job) {
 	w.Lock()
 	defer w.Unlock()
 	w.conn, w.call, w.tenant, w.txn, w.write = x.conn, j, t, x.txn, !x.noWrites && !x.call.ReadOnly
-	w.id, w.began, w.lap, w.ended, w.sender = 0, now, now, nil, Origin{}
+	w.id, w.began, w.lap, w.ended, w.sender = j.listing.id, cmp.Or(j.listing.began, now), now, nil, Origin{}
 	if !j.ReadOnly && (x.txn == nil || hasSeveralStatements(&x.pipeline)) {
 		w.sender = j.Origin
 	}
 	if x.txn != nil {
-		w.id = x.txn.step.txn
+		w.id = x.txn.listedAs()
 	}
 	if t.suspended.ends(j, w.write) {
 		w.ended = errSuspended
@@ -116,13 +131,21 @@ func (x *executor) hide(open *transaction) error {
 	if open != nil {
 		if goesOn && w.txn.fate != nil {
 			open.origin = w.txn.origin
+			open.opener = Origin{}
 		} else {
 			open.origin = origin{fate: new(fate), began: w.began, system: w.call.System, exempt: w.call.exempt()}
+			if w.txn == nil {
+				open.id = w.id
+			}
+			if w.call.opens = open.fate; !open.readOnly {
+				open.opener = w.call.Origin
+			}
 		}
 		if open.calledBy(w.call.Token); w.sql != nil {
 			open.sql = string(w.sql)
 		}
 	}
+	w.call.listing = listing{w.id, w.began}
 	w.conn, w.call, w.tenant, w.txn, w.sql = nil, nil, nil, nil, nil
 	return w.ended
 }
@@ -204,16 +227,49 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 		case w.id == 0:
 			w.id = rand.Uint64() | 1
 		}
+		m.listed[w.call] = w.id
 		a.ID, a.SQL, running[w.id] = w.id, string(w.sql), true
 		found = append(found, a)
 	})
 	for _, t := range m.tenants {
 		t.eachTransaction(func(txn *transaction, _ *reader) {
-			if id := txn.step.txn; !running[id] {
+			if id := txn.listedAs(); !running[id] {
 				running[id] = true
-				found = append(found, Activity{id, t.group, txn.sql, m.now() - txn.began, true, true, Origin{}})
+				found = append(found, Activity{id, t.group, txn.sql, m.now() - txn.began, true, true, m.senderOf(txn)})
 			}
 		})
 	}
 	return found
+}
+
+func (txn *transaction) listedAs() uint64 { return cmp.Or(txn.id, txn.step.txn) }
+
+// senderOf returns who might begin an idle transaction anew. This node's own router will not, once it has the response.
+func (m *Manager) senderOf(txn *transaction) Origin {
+	if txn.opener.Node == m.options.Node && txn.fate.opened.Load() {
+		return Origin{}
+	}
+	return txn.opener
+}
+
+// noteAnswer tells the transaction that a call has begun, if any, how the call was answered.
+func (j *job) noteAnswer(status Status) {
+	if j.opens != nil {
+		j.opens.refused.Store(status != OK)
+		j.opens.opened.Store(status == OK)
+	}
+}
+
+// forgetAnswered needs mu.
+func (m *Manager) forgetAnswered() {
+	maps.DeleteFunc(m.listed, func(j *job, _ uint64) bool { return j.answered.Load() })
+}
+
+// Unanswered reports whether a call that was listed under an id has yet to be answered. If [Manager.Cancel] does
+// not find it, it is between two runs, or is being replicated.
+func (m *Manager) Unanswered(id uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.forgetAnswered()
+	return slices.Contains(slices.Collect(maps.Values(m.listed)), id)
 }

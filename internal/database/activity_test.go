@@ -259,3 +259,24 @@ func TestADeposedLeaderRefusesNothingForASuspensionThatMayHaveEnded(t *testing.T
 		h.client().check(reply, "not_leader")
 	}
 }
+
+func TestUsageCountsEveryRowThatIsStored(t *testing.T) {
+	h := withTable(t, Options{})
+	h.expect("ok", "CREATE TABLE u(a UNIQUE)")
+	for _, test := range []struct {
+		sql, answer string
+		rows        int64
+	}{
+		{"INSERT OR FAIL INTO u VALUES (1), (2), (3), (1)", "SQLITE_CONSTRAINT", 3},
+		{sequence("INSERT OR FAIL INTO u VALUES (4), (1)"), "SQLITE_CONSTRAINT", 1},
+		{"CREATE TABLE copy AS SELECT * FROM u", "ok", 4},
+		{"CREATE TABLE IF NOT EXISTS Copy AS SELECT * FROM u", "ok", 0},
+		{"CREATE INDEX by_a ON copy(CAST(a AS TEXT))", "ok", 0},
+	} {
+		h.m.TakeUsage()
+		h.expect(test.answer, test.sql)
+		if got := h.m.TakeUsage()[1].RowsWritten; got != test.rows {
+			t.Errorf("%s counts %d rows, want %d", test.sql, got, test.rows)
+		}
+	}
+}

@@ -9,7 +9,8 @@ import (
 // A Cancellation has ended a transaction, or one attempt at a call.
 type Cancellation struct {
 	sender Origin
-	answer chan cancelledAnswer // nil if no other attempt could write
+	answer chan cancelledAnswer // of a running call that another attempt could make write
+	idle   *fate                // of a transaction that no call was running in
 }
 
 // A cancelledAnswer is what a cancelled attempt was answered.
@@ -31,8 +32,8 @@ func (m *Manager) Cancel(id uint64) (c *Cancellation) {
 	// In this order, so that a call which begins meanwhile is caught by one or the other.
 	for _, t := range m.tenants {
 		t.eachTransaction(func(txn *transaction, r *reader) {
-			if txn.step.txn == id && t.cancelTransaction(txn, r) {
-				c = new(Cancellation)
+			if txn.listedAs() == id && t.cancelTransaction(txn, r) {
+				c = &Cancellation{sender: m.senderOf(txn), idle: txn.fate}
 			}
 		})
 	}
@@ -67,8 +68,10 @@ func (c *Cancellation) follow(j *job) {
 // IsFinal waits until it can tell that no attempt at the call has committed or will. last is an attempt whose
 // sender has promised to make no other. It may be called once.
 func (c *Cancellation) IsFinal(ctx context.Context, last Origin) bool {
-	if c.answer == nil {
+	if c.sender == (Origin{}) {
 		return true
+	} else if c.idle != nil {
+		return c.sender == last && !c.idle.refused.Load()
 	}
 	select {
 	case a := <-c.answer:

@@ -79,3 +79,38 @@ func TestACallWhoseTransactionEndsOnItsWayIsNotApplied(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 }
+
+// If the answer to its first call is lost, that call's sender begins the transaction anew.
+func TestAnIdleTransactionNeedsItsSenderUntilItsSecondCall(t *testing.T) {
+	for _, test := range []struct {
+		calls int
+		last  Origin
+		final bool
+	}{{1, Origin{}, false}, {1, forwarder, true}, {2, Origin{}, true}} {
+		h := withTable(t, Options{})
+		c := h.forwarded("")
+		last := insertTwo
+		if c.expect("ok ok", "BEGIN IMMEDIATE", last); test.calls == 2 {
+			last = insertThree
+			c.expect("ok", last)
+		}
+		if h.cancel(h.awaitActivity(last, true)).IsFinal(t.Context(), test.last) != test.final {
+			t.Errorf("%+v does not hold", test)
+		}
+	}
+}
+
+func TestACallAndItsTransactionKeepOneID(t *testing.T) {
+	j := new(job)
+	x := &executor{m: withTable(t, Options{}).m, call: &j.Call}
+	of := &tenant{m: x.m}
+	x.show(of, j)
+	x.watch.id = 7 // as a list gives it
+	x.hide(nil)
+	x.show(of, j)
+	open := &transaction{step: step{txn: 9}}
+	x.hide(open)
+	if open.listedAs() != 7 {
+		t.Errorf("after its second run, it has left %d open", open.listedAs())
+	}
+}

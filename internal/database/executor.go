@@ -220,7 +220,8 @@ func (x *executor) run(t *tenant, j *job, conn *sqlite.Conn, c conditions) (_ []
 // runRequests has an error only if an operator has ended the call.
 func (x *executor) runRequests(t *tenant, j *job) (txn *transaction, ended error) {
 	x.show(t, j)
-	defer func() { ended = x.hide(txn) }()
+	written := x.conn.RowsWritten
+	defer func() { ended, x.bill.RowsWritten = x.hide(txn), x.conn.RowsWritten-written }()
 	for i := 0; i < len(x.pipeline.Requests) && x.halt == nil; i++ {
 		x.at = position{request: i + 1}
 		x.request(&x.pipeline.Requests[i])

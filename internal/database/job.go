@@ -24,6 +24,9 @@ type job struct {
 	termsOf        leadership        // under which the group's terms were last recorded for it
 	position       receipts.Position // for its reply
 
+	listing listing
+	opens   *fate // of the transaction that it has begun, and left open
+
 	held     bool // for dispatchSafely
 	answered atomic.Bool
 

@@ -180,6 +180,7 @@ type Manager struct {
 	coalescer     coalescer
 	scheduler     scheduler
 	executors     map[*executor]struct{}
+	listed        map[*job]uint64  // the calls that were, with their ids, until they are answered
 	usage         map[uint64]Usage // by group, until it is taken
 	sweeping      bool             // a sweep is scheduled
 	closed        bool
@@ -199,6 +200,7 @@ func newManager(h engine, o Options) *Manager {
 		closing:    make(chan struct{}),
 		scheduler:  scheduler{idle: make(chan struct{}, 1)},
 		tenants:    map[uint64]*tenant{},
+		listed:     map[*job]uint64{},
 		usage:      map[uint64]Usage{},
 		executors:  map[*executor]struct{}{},
 	}
@@ -249,6 +251,7 @@ func (m *Manager) sweep() {
 	m.written.fade()
 	m.mu.Lock()
 	m.endCallsOfEndedTokens()
+	m.forgetAnswered()
 	for _, t := range m.tenants {
 		t.considerOvertaking(now)
 		if t.inTransaction || t.awaitsGrant || len(t.snapshots.byTxn) > 0 || t.idle(now) {

@@ -8,7 +8,7 @@ import (
 
 // Usage is what clients' calls to a database have taken. Flotilla's own calls count for nothing.
 type Usage struct {
-	// Calls are those that got a response, and the rows are those of their statements that succeeded.
+	// Calls are those that got a response, and the rows are those of their statements.
 	Calls, RowsWritten, RowsReturned int64
 	// CPU includes calls that failed, or had to be run again.
 	CPU time.Duration
@@ -88,7 +88,6 @@ func (m *Manager) TakeUsage() map[uint64]Usage {
 // measure ends a statement that has succeeded.
 func (x *executor) measure(returned, scanned, written int64) hrana.Stats {
 	x.bill.RowsReturned += returned
-	x.bill.RowsWritten += written
 	took := x.endStatement()
 	if returned == 0 {
 		took = took.Truncate(time.Millisecond) // so that a write's result has a short form: see phrases

@@ -141,10 +141,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 		var s *sqlite.Stmt
 		if s, err = x.conn.PrepareNext(&script); err == nil {
 			x.note(s)
-			before := s.TotalChanges()
-			if err = s.Exec(); err == nil && s.Verb() == sqlite.Change {
-				x.bill.RowsWritten += s.TotalChanges() - before
-			}
+			err = s.Exec()
 		}
 		if err = x.settle(verb, inTxn, err); err != nil {
 			x.statementFailed(verb, err)

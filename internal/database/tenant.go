@@ -181,6 +181,7 @@ func (t *tenant) answer(j *job, r Reply) {
 	if r.Status == OK || r.Status == Unknown {
 		r.Bill = j.bill
 	}
+	j.noteAnswer(r.Status)
 	t.m.metrics.calls[r.Status].Inc()
 	t.m.callBytes.Add(-int64(len(j.Body)))
 	t.callBytes.Add(-int64(len(j.Body)))

@@ -145,7 +145,7 @@ func emptyTempDir(fsys disk.FS) error {
 	}
 	for _, name := range names {
 		if name != disk.LostAndFound && name != restore.SpoolDir && name != auditFile &&
-			path.Join(tempDir, name) != datadir.Outlines {
+			!slices.Contains([]string{datadir.Outlines, usage.OpenDays}, path.Join(tempDir, name)) {
 			err = errors.Join(err, fsys.RemoveAll(path.Join(tempDir, name)))
 		}
 	}

@@ -297,6 +297,9 @@ func (r *Router) pause(c *call, now, d time.Duration) {
 
 // settle takes the outcome of an attempt. An attempt that went unanswered is settled as Unknown.
 func (r *Router) settle(c *call, reply database.Reply) {
+	if c.relayed || reply.Status == database.Unknown {
+		r.noteUnsure(c)
+	}
 	if c.relayed {
 		r.finish(c, reply)
 		return

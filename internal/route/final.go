@@ -1,6 +1,10 @@
 package route
 
-import "github.com/flotilla-db/flotilla/internal/database"
+import (
+	"cmp"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+)
 
 // MakeFinal sees that no attempt follows one that this node has sent to a node, which may be itself. An
 // operator is about to cancel it, and it would run again if that answer were lost with its leader.
@@ -19,11 +23,20 @@ func (r *Router) MakeFinal(node string, attempt uint64) (_ database.Origin, ok b
 	}
 	c := r.contact(node).pending[attempt]
 	switch {
-	case c == nil:
-		return database.Origin{}, false
+	case c == nil: // it is over, and if it was answered then its leader knows how
+		since := cmp.Or(r.lastUnsure[node], r.firstID)
+		return database.Origin{}, attempt-since-1 < r.lastID-since
 	case c.relayed:
 		return c.Origin, true
 	}
 	c.final = true
 	return database.Origin{}, true
+}
+
+// noteUnsure marks a call's latest attempt, and so all earlier ones at its node, as one that may have been sent again:
+// its answer is missing, or has gone on to a node that may miss it.
+func (r *Router) noteUnsure(c *call) {
+	if at := c.attempt; at.Attempt-r.firstID > cmp.Or(r.lastUnsure[at.Node], r.firstID)-r.firstID {
+		r.lastUnsure[at.Node] = at.Attempt
+	}
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -39,4 +40,20 @@ func TestACancelledCallWithAnAttemptInDoubtStaysUnknown(t *testing.T) {
 		}
 		w.submit("x", "db", database.Call{Body: []byte("write"), Key: "key"}).is(database.Unknown)
 	})
+}
+
+func TestAnAttemptThatIsOverIsFinalOnlyIfItsAnswerArrived(t *testing.T) {
+	for answer, final := range map[database.Status]bool{database.OK: true, database.Unknown: false} {
+		withTickets(t, func(w *world) {
+			var first database.Origin
+			w.nodes["a"].script = func(c database.Call) database.Reply {
+				first = cmp.Or(first, c.Origin)
+				return database.Reply{Status: answer}
+			}
+			w.submit("x", "db", database.Call{Body: []byte("write")}).is(answer)
+			if _, ok := w.nodes["x"].MakeFinal("a", first.Attempt); ok != final {
+				t.Errorf("after %v, final is %v", answer, ok)
+			}
+		})
+	}
 }

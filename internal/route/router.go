@@ -116,8 +116,10 @@ type Router struct {
 	calls            int // admitted and not finished
 	background       int // those of them that Drain does not wait for
 	bytes            int
-	lastID           uint64   // starts at random, so that a reply to an earlier run matches nothing
-	finalHere        []uint64 // attempts at this node; see MakeFinal
+	firstID          uint64
+	lastUnsure       map[string]uint64 // by node: see noteUnsure
+	lastID           uint64            // starts at random, so that a reply to an earlier run matches nothing
+	finalHere        []uint64          // attempts at this node; see MakeFinal
 	lastTicket       receipts.ID
 	withoutTickets   bool // set only by tests, whose replicas may keep no receipts
 
@@ -141,15 +143,16 @@ type Router struct {
 
 // New returns a Router, which at once serves the calls that other nodes forward.
 func New(o Options) *Router {
+	first := rand.Uint64()
 	r := &Router{
-		name:       o.Name,
-		host:       o.Host,
-		databases:  o.Databases,
-		transport:  o.Transport,
-		log:        cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		epoch:      time.Now().Add(-time.Hour), // so that the zero time is long ago
-		keyTrust:   cmp.Or(o.KeyLifetime, time.Minute) / 2,
-		lastID:     rand.Uint64(),
+		name:      o.Name,
+		host:      o.Host,
+		databases: o.Databases,
+		transport: o.Transport,
+		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		epoch:     time.Now().Add(-time.Hour), // so that the zero time is long ago
+		keyTrust:  cmp.Or(o.KeyLifetime, time.Minute) / 2,
+		firstID:   first, lastID: first, lastUnsure: map[string]uint64{},
 		lastTicket: receipts.ID{Origin: rand.Uint64()},
 		lookups:    lookups{byName: map[string]*lookup{}},
 		contacts:   map[string]*contact{},

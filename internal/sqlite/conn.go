@@ -56,6 +56,10 @@ type Options struct {
 
 // A Conn is a connection to one database. One goroutine at a time may use it.
 type Conn struct {
+	// RowsWritten counts the rows that tenants' statements have written, by triggers too. Unlike total_changes(), it
+	// has those of CREATE TABLE AS. A statement adds to it as it is released, even if it has failed.
+	RowsWritten int64
+
 	c       *C.fl_conn
 	closing sync.Mutex // keeps Interrupt from a freed c
 

@@ -33,6 +33,10 @@ func Int(n int64) Value { return Value{Type: Integer, Int: n} }
 
 // A Stmt is a compiled statement.
 type Stmt struct {
+	// changing is set from the Start of a tenant's write, at changesBefore, until it is counted.
+	changing      bool
+	changesBefore int64
+
 	// Memo is for the caller to keep what it derives from Columns. It becomes nil whenever they
 	// may have changed, which Start finds out.
 	Memo []byte
@@ -129,6 +133,7 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 			return c.refill.end(s)
 		}
 	case Change:
+		s.changing, s.changesBefore = !s.system, s.TotalChanges()
 		if err := s.watch(); err != nil {
 			return false, err
 		}
@@ -155,6 +160,9 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		}
 		return false, c.set(s.sql)
 	case define:
+		if s.fillsTable() {
+			return s.fillTable(args)
+		}
 		return s.define(args)
 	case migration:
 		return false, migrating{c}.run(args)
@@ -275,6 +283,7 @@ func (s *Stmt) Exec() error {
 // Release ends the caller's use of the statement. A write that has rows left is rolled back, and
 // its whole transaction with it.
 func (s *Stmt) Release() {
+	defer s.countChanges()
 	s.abort()
 	if !s.cached {
 		C.fl_finalize(s.conn.c, s.handle())

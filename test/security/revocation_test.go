@@ -260,3 +260,19 @@ func TestARescueOfTheDirectoryTooRevokesAllTokens(t *testing.T) {
 	}
 	expectRead(t, c, issue(t, survivor, "victim"), "victim", 200)
 }
+
+func TestATokenThatOneClusterMadeOpensNoOtherWithTheSecret(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1, Secure: true})
+	n, made := c.Nodes[0], issueAdmin(t, c)
+	create(t, c, "victim")
+	expectAdmin(t, c, made.Token, 200)
+	n.Kill()
+	n.Wipe()
+	n.Start()
+	c.Init()
+	c.WaitReady()
+	create(t, c, "victim")
+	expectAdmin(t, c, made.Token, 401)
+	expectAdmin(t, c, c.Token, 200)
+}

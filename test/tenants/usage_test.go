@@ -150,3 +150,25 @@ func TestUsageSurvivesRestartsAndRanksDatabases(t *testing.T) {
 		})
 	}
 }
+
+func TestUsageSaysThatACrashHasLostCounts(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	n := c.Nodes[0]
+	create(c, "acme")
+	for i, end := range []func(){n.Stop, n.Kill, n.Stop} {
+		exec(c, n.Client, "acme", "SELECT 1")
+		end()
+		n.Start()
+		for path, within := range map[string]bool{"/v1/databases/acme/usage": true, "/v1/usage": true, "/v1/usage?to=2020-01-01": false} {
+			var got struct {
+				Incomplete  bool
+				SilentNodes []string `json:"silent_nodes"`
+			}
+			c.Eventually("it answers", func() error { return n.Admin("GET", path, nil, &got) })
+			if got.Incomplete != (within && i > 0) && got.SilentNodes == nil {
+				t.Errorf("after end %d, %s has %+v", i, path, got)
+			}
+		}
+	}
+}

@@ -133,7 +133,9 @@ func (g *Controller) verify(token string) (auth.Claims, *Problem) {
 			"no token was sent; make one with %s, and send it as a Bearer token", tokenCommands)
 	}
 	claims, err := g.verifier.Verify(token)
-	if err == nil {
+	if err == nil && g.revocations.Foreign(claims) {
+		err = auth.ErrForeign
+	} else if err == nil {
 		err = g.revocations.Judge(claims.Identity)
 	}
 	if err != nil {

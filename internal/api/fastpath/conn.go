@@ -170,6 +170,7 @@ func (c *conn) call(l *loop, r request) {
 		Grant: grant, Kind: r.kind, Key: string(r.key), Body: buffers.Clone(r.body),
 		From: c.socket.RemoteAddr(),
 	}
+	c.standing.serve(grant.Database)
 	g.Submit(&c.exchange, c.done)
 }
 
@@ -179,7 +180,7 @@ func (c *conn) respond(l *loop, r admission.Response) error {
 	if r.Problem != nil {
 		status, body = r.Problem.Status, r.Problem.JSON()
 	}
-	c.last = c.last || l.fastPath.o.Draining.Load()
+	c.last = c.standing.awaitClient(l.now) || c.last || l.fastPath.o.Draining.Load()
 	c.state, c.hold = writing, r.Hold
 	c.deadline = l.now.Add(admission.TransferTime(int64(len(body))))
 

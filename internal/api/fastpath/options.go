@@ -71,3 +71,10 @@ func ClosedByClient(conn net.Conn) bool {
 	c, ok := conn.(interface{ atEOF() bool })
 	return ok && c.atEOF()
 }
+
+// SetTurn says whose request a connection of a [Listener] has, and whether it is the node's turn or the client's.
+// It reports whether the connection should be closed after its response, since that owner has most of them.
+func SetTurn(conn net.Conn, owner string, nodes bool) (givesWay bool) {
+	c, ok := conn.(interface{ setTurn(string, bool) bool })
+	return ok && c.setTurn(owner, nodes)
+}

@@ -45,10 +45,16 @@ type strangers struct {
 
 	evicted   int // the costs of those evicted since the last calm
 	evictedAt time.Time
+
+	// These are for shares.go.
+	open     map[*standing]bool // all connections, strangers or not
+	hog      atomic.Uint64      // the owner that gives way,
+	hogUntil atomic.Int64       // and for how long
 }
 
 // standing is a connection's place among the strangers, or that it has none.
 type standing struct {
+	tenure
 	all     *strangers
 	trusted atomic.Bool
 	waiting atomic.Bool // for the node's CPU, which is not its fault
@@ -62,7 +68,12 @@ type standing struct {
 
 func (s *strangers) add(cost int, evict func()) *standing {
 	st := &standing{all: s, cost: cost, evict: evict}
-	st.renew()
+	st.change(func() {
+		if st.since = time.Now(); s.open == nil {
+			s.open = map[*standing]bool{}
+		}
+		s.open[st] = true
+	})
 	return st
 }
 
@@ -118,7 +129,7 @@ func (st *standing) hand(move func() (evict func())) {
 }
 
 // leave must precede the closing of its descriptor.
-func (st *standing) leave() { st.change(func() { st.evict = nil }) }
+func (st *standing) leave() { st.change(func() { st.evict = nil; delete(st.all.open, st) }) }
 
 // evictOldest reports whether there was a stranger whose grace is over. s.mu is held.
 func (s *strangers) evictOldest(grace time.Duration) bool {
@@ -153,6 +164,7 @@ func (s *strangers) evictOne() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.evictOldest(strangerGrace)
+	s.evictHog()
 }
 
 // fit evicts until there is room for a cost, and reports whether it got there.

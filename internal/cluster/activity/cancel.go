@@ -7,11 +7,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
@@ -51,8 +53,22 @@ func (m *Monitor) Cancel(ctx context.Context, id string) error {
 	return nil
 }
 
-// cancelHere first keeps the node that took the call from sending it to the next leader.
+// cancelHere waits for a call that is between two of its runs.
 func (m *Monitor) cancelHere(ctx context.Context, id uint64) (bool, error) {
+	waiting, cancel := context.WithTimeout(ctx, stepPatience)
+	defer cancel()
+	for {
+		unanswered := m.databases.Unanswered(id)
+		if found, err := m.cancelNow(ctx, id); found || err != nil || !unanswered {
+			return found, err
+		} else if !work.Sleep(waiting, 20*time.Millisecond) {
+			return false, fmt.Errorf("the call waits at %s, for its turn or for its replicas, and may yet commit", m.Self.Name)
+		}
+	}
+}
+
+// cancelNow first keeps the node that took the call from sending it to the next leader.
+func (m *Monitor) cancelNow(ctx context.Context, id uint64) (bool, error) {
 	var last database.Origin
 	for _, a := range m.databases.Activities(longCall) {
 		if a.ID == id && m.makeFinal(ctx, a.Origin) == nil {

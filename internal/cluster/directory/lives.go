@@ -83,7 +83,7 @@ func (d *Directory) Recovered(ctx context.Context) (names []string, _ error) {
 		for after := ""; ; after = names[len(names)-1] {
 			result, err := d.read(ctx, s, hrana.SQL(`SELECT name FROM recovered JOIN databases USING (name, hash, id)
 				WHERE name > ? AND state = 2 AND `+within(s)+` ORDER BY name LIMIT ?`, after, batch))
-			if err != nil && !lacksTable(err) {
+			if err != nil && !LacksTable(err) {
 				return nil, err
 			}
 			for _, row := range result.Rows {

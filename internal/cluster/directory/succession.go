@@ -23,7 +23,7 @@ func (d *Directory) Draw(ctx context.Context, name string) (Entry, error) {
 func (d *Directory) draw(ctx context.Context, name string, writes ...hrana.Statement) (Entry, error) {
 	writes = append(writes, raiseSerial(0), hrana.SQL(`SELECT last FROM serial`), readRow(name))
 	results, err := d.OnShardOf(ctx, name, writes...)
-	if lacksTable(err) { // a CREATE has every statement compiled anew, even if the table exists
+	if LacksTable(err) { // a CREATE has every statement compiled anew, even if the table exists
 		results, err = d.OnShardOf(ctx, name, append([]hrana.Statement{serialSchema}, writes...)...)
 	}
 	if err != nil {

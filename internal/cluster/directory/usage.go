@@ -99,9 +99,16 @@ func jsonRows[T any](items []T, row func(T) []any) string {
 	return string(text)
 }
 
+// heirOfTally is the group that has the tally's usage now. If its own was rescued, that is the name's next one that
+// was not.
+const heirOfTally = `coalesce((SELECT coalesce(
+		(SELECT id FROM deletions WHERE hash = old.hash AND number > old.number AND mark != old.mark ORDER BY number),
+		(SELECT id FROM databases WHERE name = j.value->>1))
+	FROM deletions old WHERE old.id = j.value->>2 AND old.mark = '` + Rescued + `'), j.value->>2)`
+
 func mergeTallies(ts []Tally) hrana.Statement {
-	return hrana.SQL(`INSERT INTO usage SELECT value->>0, value->>1, value->>2, value->>3, value->>4,
-		value->>5, value->>6, value->>7, value->>8, value->>9 FROM json_each(?) WHERE true
+	return hrana.SQL(`INSERT INTO usage SELECT value->>0, value->>1, `+heirOfTally+`, value->>3, value->>4,
+		value->>5, value->>6, value->>7, value->>8, value->>9 FROM json_each(?) j WHERE true
 		ON CONFLICT DO UPDATE SET size = max(size, excluded.size), calls = max(calls, excluded.calls),
 			written = max(written, excluded.written), returned = max(returned, excluded.returned),
 			cpu = max(cpu, excluded.cpu)`, jsonRows(ts, Tally.row))
@@ -148,7 +155,7 @@ func (d *Directory) RecordSizes(ctx context.Context, sizes []Score) (recorded []
 // readUsage runs a query on a shard. The schema is not sent with it, which would keep a long one from running on a snapshot.
 func (d *Directory) readUsage(ctx context.Context, s topology.Shard, query hrana.Statement) (hrana.Result, error) {
 	results, err := d.OnShard(ctx, s, query)
-	if lacksTable(err) {
+	if LacksTable(err) {
 		if _, err = d.OnShard(ctx, s, usageSchema...); err == nil {
 			results, err = d.OnShard(ctx, s, query)
 		}
@@ -259,7 +266,7 @@ func (d *Directory) Unsized(ctx context.Context, limit int) ([]Score, error) {
 // and whether there are more. Each shard reads all of that period.
 func (d *Directory) Departed(ctx context.Context, p Period, after uint64, limit int) ([]Score, bool, error) {
 	found, err := d.readEach(ctx, func(s topology.Shard) hrana.Statement {
-		// A tally that is written after a rescue repeats what the successor has taken over.
+		// A tally that release 0.1.0 wrote after a rescue repeats what the successor has taken over.
 		return hrana.SQL(`SELECT DISTINCT name, id, '', 0 FROM usage u
 			WHERE `+p.condition()+` AND id > ? AND `+within(s)+`
 			AND NOT EXISTS (SELECT 1 FROM databases WHERE name = u.name AND id = u.id AND state != 0)
@@ -277,7 +284,7 @@ func (d *Directory) copyUsage(ctx context.Context, s topology.Shard, from Day) (
 		results, err := d.step(ctx, s.System, hrana.SQL(`SELECT * FROM usage
 			WHERE (day, name, id, tally) > (?, ?, ?, ?) AND hash >= ? AND hash < ? ORDER BY 1, 2, 3, 4 LIMIT ?`,
 			int64(last.Day), last.Name, last.Group, int64(last.ID), s.Cut, s.To, batch))
-		if lacksTable(err) {
+		if LacksTable(err) {
 			return from, nil
 		} else if err != nil || len(results[0].Rows) == 0 {
 			return last.Day, err
@@ -290,8 +297,8 @@ func (d *Directory) copyUsage(ctx context.Context, s topology.Shard, from Day) (
 	}
 }
 
-// lacksTable reports whether a statement has failed for want of a table that comes with its first use.
-func lacksTable(err error) bool {
+// LacksTable reports whether a statement has failed for want of a table that comes with its first use.
+func LacksTable(err error) bool {
 	e, ok := errors.AsType[*hrana.Error](err)
 	return ok && strings.Contains(e.Message, "no such table")
 }

@@ -62,12 +62,15 @@ func TestUsageCountsOnceAndFollowsARescueButNoNamesake(t *testing.T) {
 	must(n.Succeed(ctx, first, next))
 	n.record(tally(101, "acme", first, 1, 100))
 	expect("after a rescue", always, 115)
+	n.record(tally(101, "acme", first, 1, 200), tally(101, "acme", first, 2, 5))
+	expect("with what was written only then", always, 220)
 	must(n.Free(ctx, "acme", 2, nil, 1, "mark"))
 	n.create("acme", 3)
+	n.record(tally(101, "acme", first, 2, 6))
 	expect("a namesake", always, 0)
 	n.record(tally(101, "acme", 3, 1, 1))
 	departed, more, err := n.Departed(ctx, always, 0, 5)
-	if sums := must(n.Usage(ctx, must(departed, err), always, false)); more || len(sums) != 1 || sums[0].Calls != 115 {
+	if sums := must(n.Usage(ctx, must(departed, err), always, false)); more || len(sums) != 1 || sums[0].Calls != 221 {
 		t.Errorf("the deleted ones have used %+v", sums)
 	}
 }

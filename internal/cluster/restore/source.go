@@ -186,7 +186,7 @@ func (s *source) rootList(ctx context.Context) (*backup.List, error) {
 	if err != nil {
 		return nil, err
 	}
-	revoked, err := json.Marshal(s.View().Revoked)
+	revoked, err := json.Marshal(s.View().SavedRevocations())
 	parts := map[string]json.RawMessage{migrationsPart: migrations, revokedPart: revoked}
 	return &backup.List{Parts: parts, Rescues: s.View().Rescues}, err
 }

@@ -3,7 +3,7 @@
 // Each node counts the calls that it runs, in memory. Every minute, when it stops, and when someone asks
 // for usage, it writes the tallies that have changed to the directory. A tally is a total, so a repeat counts
 // nothing twice, and a change of leader needs no hand-over. A crash loses what was not yet written, so a
-// bill errs low. No tenant's database is read, written or woken.
+// bill errs low, and reports then say so. No tenant's database is read, written or woken.
 //
 // A count stays with the node that did the work until it is written, whatever becomes of the replica. Package
 // billing corrects it if the call took several attempts.
@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -59,6 +60,7 @@ type Ledger struct {
 	take      func() map[uint64]database.Usage
 	router    Router
 	former    formerNames
+	gaps      gaps
 	sizing    singleflight.Group
 
 	mu sync.Mutex
@@ -85,6 +87,9 @@ func New(m *members.Members, router Router, take func() map[uint64]database.Usag
 	if err := l.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.Log.Warn("the usage that the last stop had left is lost", "error", err)
 	}
+	if err := l.loadGaps(); err != nil {
+		l.Log.Warn("a crash would lose usage unnoticed", "error", err)
+	}
 	callFlush.Handle(l.Peers, func(ctx context.Context, group uint64) (rpc.None, error) {
 		return rpc.None{}, l.Flush(ctx, group)
 	})
@@ -98,14 +103,17 @@ func New(m *members.Members, router Router, take func() map[uint64]database.Usag
 func (l *Ledger) Run(ctx context.Context) {
 	first := flushEvery - rand.N(flushEvery/2) // so that nodes which start together do not write together
 	for due, saved := time.Now().Add(first), true; work.Sleep(ctx, collectEvery); {
+		_ = l.markToday() // the next time tries again
 		if l.tell(ctx); time.Now().Before(due) {
 			l.collect()
 			continue
 		}
 		flushing, cancel := context.WithTimeout(ctx, env.Patience)
-		if l.Flush(flushing, EveryGroup) == nil && saved { // what fails stays for the next time
-			saved = false
-			_ = l.FS.RemoveAll(File) // if it stays, its tallies are only written once more
+		if today := directory.DayOf(l.Wall()); l.Flush(flushing, EveryGroup) == nil { // what fails stays for the next time
+			if l.unmark(today); saved {
+				saved = false
+				_ = l.FS.RemoveAll(File) // if it stays, its tallies are only written once more
+			}
 		}
 		cancel()
 		l.former.expire()
@@ -113,6 +121,8 @@ func (l *Ledger) Run(ctx context.Context) {
 	}
 	if err := l.save(); err != nil {
 		l.Log.Warn("the last minute's usage is lost", "error", err)
+	} else if !l.router.Book().Unsettled() {
+		l.unmark(math.MaxInt64)
 	}
 }
 
@@ -184,6 +194,7 @@ func (l *Ledger) Flush(ctx context.Context, group uint64) error {
 	slices.SortFunc(tallies, func(a, b directory.Tally) int { return cmp.Compare(a.Name, b.Name) })
 	slices.SortFunc(sizes, func(a, b directory.Score) int { return cmp.Compare(a.Name, b.Name) })
 	written, sized := l.directory.RecordUsage(ctx, tallies), l.directory.RecordSizes(ctx, sizes)
+	unrecorded := l.recordGaps(ctx) != nil
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -197,17 +208,19 @@ func (l *Ledger) Flush(ctx context.Context, group uint64) error {
 			delete(l.resized, s.Group)
 		}
 	}
-	if uncounted || len(written) < len(tallies) || len(sized) < len(sizes) {
+	if uncounted || unrecorded || len(written) < len(tallies) || len(sized) < len(sizes) {
 		return errUnwritten
 	}
 	return nil
 }
 
+// pending has, for one group, also the tallies of any that a rescue may have made it from.
 func (l *Ledger) pending(group uint64) (tallies []directory.Tally, sizes []directory.Score) {
+	s, _ := l.Host.Status(group)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, t := range l.unwritten {
-		if group == EveryGroup || t.Group == group {
+		if group == EveryGroup || t.Group == group || t.Name == s.Config.Name || l.former.of(t.Group) != "" {
 			tallies = append(tallies, t)
 		}
 	}

@@ -58,18 +58,15 @@ type Report struct {
 	Figures
 	// Days is set if the request has named one.
 	Days []Day `json:"days,omitzero"`
-	// SilentNodes may have counted more, which a later report will have unless they crash.
-	SilentNodes []string `json:"silent_nodes,omitempty"`
+	Doubts
 }
 
 // A Page is part of a list. Next is empty on the last.
 type Page struct {
-	Databases []Report `json:"databases"`
-	Next      string   `json:"next"`
-	// Incomplete says that the databases of the MissingCells are lacking, or that some were ranked without a size.
-	Incomplete   bool     `json:"incomplete,omitempty"`
+	Databases    []Report `json:"databases"`
+	Next         string   `json:"next"`
 	MissingCells []int    `json:"missing_cells,omitempty"`
-	SilentNodes  []string `json:"silent_nodes,omitempty"` // as in a Report
+	Doubts
 }
 
 // A Range is the days that a request names, as it names them. An empty end is open.
@@ -137,6 +134,7 @@ func (l *Ledger) Of(ctx context.Context, name string, r Range) (Report, error) {
 		return Report{}, err
 	}
 	reports[0].SilentNodes = silent
+	l.doubt(ctx, &reports[0].Doubts, p)
 	return reports[0], nil
 }
 
@@ -148,9 +146,7 @@ func (l *Ledger) List(ctx context.Context, r Range, after string, limit int) (pa
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*env.Patience)
 	defer cancel()
-	if after == "" {
-		page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
-	}
+	page.SilentNodes = l.flushEverywhere(ctx, EveryGroup) // any page may be the first that is asked for
 	entries, more, missing, err := l.directory.ListAvailable(ctx, after, limit)
 	if err != nil {
 		return page, err
@@ -176,6 +172,7 @@ func (l *Ledger) Deleted(ctx context.Context, r Range, after string, limit int) 
 	ctx, cancel := context.WithTimeout(ctx, 4*env.Patience)
 	defer cancel()
 	page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
+	l.doubt(ctx, &page.Doubts, p)
 	listed, more, err := l.directory.Departed(ctx, p, id, limit)
 	if err != nil {
 		return page, err
@@ -200,6 +197,9 @@ func (l *Ledger) On(ctx context.Context, node, after string, limit int) (page Pa
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*env.Patience)
 	defer cancel()
+	if after == "" {
+		page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
+	}
 	entries, more, err := l.directory.On(ctx, node, after, limit)
 	if err != nil {
 		return page, err
@@ -212,6 +212,7 @@ func (l *Ledger) fill(ctx context.Context, page Page, entries []directory.Entry,
 	if more {
 		page.Next = entries[len(entries)-1].Name
 	}
+	l.doubt(ctx, &page.Doubts, p)
 	listed := unranked(entries)
 	page.Databases, err = l.reports(ctx, listed, l.sizes(ctx, listed), p, daily)
 	return page, err
@@ -236,6 +237,7 @@ func (l *Ledger) Rank(ctx context.Context, by directory.Measure, r Range, after 
 		page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
 		page.Incomplete = by == directory.BySize && !l.sizeAll(ctx)
 	}
+	l.doubt(ctx, &page.Doubts, p)
 	ranked, more, err := l.directory.Rank(ctx, by, p, last, limit)
 	sizes := l.sizes(ctx, ranked)
 	// A node that crashed may not have told the last sizes. To correct them on a later page would move names between pages.

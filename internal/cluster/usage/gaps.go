@@ -1,0 +1,119 @@
+package usage
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"strconv"
+	"sync"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// OpenDays has an empty file for each day of which some counts may be only in memory. A start that finds one has the
+// root record that the day is incomplete. Release 0.1.0 empties the folder that it is in.
+const OpenDays = "tmp/counting"
+
+// gaps is a node's part in that.
+type gaps struct {
+	mu sync.Mutex
+	// marked has the days that have a file, and for each whether the root has yet to hear of a loss.
+	marked map[directory.Day]bool
+}
+
+func fileOf(day directory.Day) string { return path.Join(OpenDays, strconv.FormatInt(int64(day), 10)) }
+
+func (l *Ledger) loadGaps() error {
+	l.gaps.marked = map[directory.Day]bool{}
+	names, err := l.FS.List(OpenDays)
+	for _, name := range names {
+		if day, err := strconv.ParseInt(name, 10, 64); err == nil {
+			l.gaps.marked[directory.Day(day)] = true
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errors.Join(l.FS.MkdirAll(OpenDays), l.FS.SyncDir(path.Dir(OpenDays)), l.FS.SyncDir("."))
+	}
+	return errors.Join(err, l.markToday())
+}
+
+// markToday looks ahead, so that a day is marked before its first call. Its sync survives a power cut.
+func (l *Ledger) markToday() error {
+	l.gaps.mu.Lock()
+	defer l.gaps.mu.Unlock()
+	for _, day := range []directory.Day{directory.DayOf(l.Wall()), directory.DayOf(l.Wall().Add(2 * collectEvery))} {
+		if _, ok := l.gaps.marked[day]; !ok {
+			f, err := l.FS.Open(fileOf(day), disk.Create)
+			if err != nil {
+				return err
+			}
+			l.gaps.marked[day] = false
+			if err := errors.Join(f.Close(), l.FS.SyncDir(OpenDays)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unmark is for the days before one, whose counts are all safe. A file that stays only has a day called incomplete.
+func (l *Ledger) unmark(before directory.Day) {
+	l.gaps.mu.Lock()
+	defer l.gaps.mu.Unlock()
+	maps.DeleteFunc(l.gaps.marked, func(day directory.Day, lost bool) bool {
+		return day < before && !lost && l.FS.RemoveAll(fileOf(day)) == nil
+	})
+}
+
+var gapsSchema = hrana.SQL(`CREATE TABLE IF NOT EXISTS usage_gaps (day INTEGER PRIMARY KEY)`)
+
+// recordGaps tells the root of the days of which an earlier run has lost counts.
+func (l *Ledger) recordGaps(ctx context.Context) error {
+	l.gaps.mu.Lock()
+	marked := maps.Clone(l.gaps.marked)
+	l.gaps.mu.Unlock()
+	for day, lost := range marked {
+		if !lost {
+			continue
+		}
+		if _, err := l.members.Open(l.members.View().Root).Transaction(ctx, gapsSchema,
+			hrana.SQL(`INSERT OR IGNORE INTO usage_gaps VALUES (?)`, int64(day))); err != nil {
+			return err
+		}
+		l.gaps.mu.Lock()
+		l.gaps.marked[day] = false
+		l.gaps.mu.Unlock()
+	}
+	return nil
+}
+
+// Doubts say what a report may lack.
+type Doubts struct {
+	// Incomplete says that there are IncompleteDays, or that the root could not be asked for them. In a [Page] it may
+	// also say that the databases of the MissingCells are lacking, or that some were ranked without a size.
+	Incomplete bool `json:"incomplete,omitempty"`
+	// IncompleteDays are those on which a node has lost its last counts.
+	IncompleteDays []string `json:"incomplete_days,omitempty"`
+	// SilentNodes may have counted more, which a later report will have unless they crash.
+	SilentNodes []string `json:"silent_nodes,omitempty"`
+}
+
+// doubt adds the gaps within a period. It follows the flush, which has nodes record theirs.
+func (l *Ledger) doubt(ctx context.Context, d *Doubts, p directory.Period) {
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	defer cancel()
+	results, err := l.members.Open(l.members.View().Root).Transaction(ctx,
+		hrana.SQL(`SELECT day FROM usage_gaps WHERE day BETWEEN ? AND ? ORDER BY day`,
+			int64(max(p.From, directory.DayOf(l.Wall())-directory.DaysKept)), int64(p.To)))
+	if err != nil {
+		d.Incomplete = d.Incomplete || !directory.LacksTable(err)
+		return
+	}
+	for _, row := range results[0].Rows {
+		d.Incomplete, d.IncompleteDays = true, append(d.IncompleteDays, directory.Day(row[0].Int).String())
+	}
+}
