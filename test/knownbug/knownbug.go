@@ -17,3 +17,13 @@ func Expect(t testing.TB, bug string, broken error) {
 	}
 	t.Logf("expected failure, see journal/bugs/%s.md: %v", bug, broken)
 }
+
+// ExpectRace is [Expect] for a bug that shows only if a race goes its way. It passes also when that misses.
+func ExpectRace(t testing.TB, bug string, broken error) {
+	t.Helper()
+	if broken == nil {
+		t.Logf("the open bug %s did not show this time", bug)
+		return
+	}
+	Expect(t, bug, broken)
+}

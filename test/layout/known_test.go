@@ -98,7 +98,7 @@ func expectedBugs(t *testing.T) map[string]bool {
 		}
 		for node := range ast.Preorder(file) {
 			call, ok := node.(*ast.CallExpr)
-			if !ok || types.ExprString(call.Fun) != "knownbug.Expect" {
+			if !ok || !strings.HasPrefix(types.ExprString(call.Fun), "knownbug.Expect") {
 				continue
 			}
 			if name, err := strconv.Unquote(types.ExprString(call.Args[1])); err == nil {
