@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -233,6 +234,9 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 		return copySummary{Skipped: 1}, nil
 	}
 	switch same, err := source.Matches(ctx, im.snapshot(ctx, cluster.Ref{Name: name})); {
+	case client.HasStatus(err, http.StatusForbidden):
+		return copySummary{}, errors.New("the database exists, and only an admin token can compare it with the file; " +
+			"to keep it as it is, add --skip-existing")
 	case err != nil:
 		return copySummary{}, fmt.Errorf("the database exists, and comparing it failed: %w", err)
 	case !same:
@@ -256,7 +260,7 @@ func (im *importer) importAll(ctx context.Context, dir string) error {
 			"what there is", lacking, salvage.ReportName)
 	}
 	existing, err := im.allDatabases(ctx)
-	if err != nil {
+	if err != nil && !client.HasStatus(err, http.StatusForbidden) { // the scope provision learns of each by its refusal
 		return err
 	}
 	if err := im.restoreBareHolds(ctx, manifest, names); err != nil {

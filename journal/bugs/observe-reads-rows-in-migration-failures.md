@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Text that a tenant or SQLite wrote was shown unless it was known to be a value.
 
-**Fix.** It is hidden unless it is known to be a name. A scope gets only a failure's SQLite code, and double-quoted text stays only where nothing but a name can stand.
+**Fix.** It is hidden unless it is known to be a name. A scope gets only a failure's SQLite code, a failed drill no longer quotes SQLite (that has no test), and double-quoted text stays only where nothing but a name can stand.
 
 **Test.** `security.TestOnlyAnAdminTokenSeesWhatADatabaseSaidToAMigration` and `sqltext.TestRedactLeavesNoValue`.
 

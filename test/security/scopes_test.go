@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -134,5 +136,21 @@ func TestOnlyAnAdminTokenSeesWhatADatabaseSaidToAMigration(t *testing.T) {
 	_, body := send(n, createToken(t, c, "observe", "dashboard").Token, failures, nil)
 	if strings.Contains(body, confidential) || !strings.Contains(body, "SQLITE_ERROR") {
 		t.Errorf("the scope observe sees %s", body)
+	}
+}
+
+func TestTheScopeProvisionImportsADirectory(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1, Secure: true})
+	n, dir := c.Nodes[0], t.TempDir()
+	create(t, c, "victim")
+	var file []byte
+	admin(t, n, "GET /v1/databases/victim/export", nil, &file)
+	must(0, os.WriteFile(filepath.Join(dir, "acme.db"), file, 0o600))
+	provision := as(n, createToken(t, c, "provision", "sign-up").Token)
+	for _, want := range []string{"Imported 1 database", "add --skip-existing"} {
+		if out, _ := provision.Command(t, "db", "import", dir).CombinedOutput(); !strings.Contains(string(out), want) {
+			t.Errorf("it says %s, want %q", out, want)
+		}
 	}
 }

@@ -29,8 +29,8 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if _, err := d.step(ctx, *s.Heir, schema...); err != nil {
 		return err
 	}
-	// Nobody waits for this, which may be most of the shard. Only its last days still change.
-	lastDay, err := d.copyUsage(ctx, s, 0)
+	// Nobody waits for this, which may be most of the shard.
+	catchUpUsage, err := d.copyUsageAhead(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if err := d.copyTable(ctx, s, "recovered", "name", ""); err != nil {
 		return err
 	}
-	if _, err := d.copyUsage(ctx, s, lastDay-1); err != nil {
+	if err := catchUpUsage(); err != nil {
 		return err
 	}
 	last := span[len(span)-1].Rows[0]

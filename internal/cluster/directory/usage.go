@@ -30,6 +30,9 @@ const usedDays = `WITH RECURSIVE days(d) AS (SELECT min(day) FROM usage
 	UNION ALL SELECT (SELECT min(day) FROM usage WHERE day > d) FROM days WHERE d NOTNULL)
 	SELECT d FROM days WHERE d NOTNULL`
 
+// countChange lets a split tell which days have changed since it copied them.
+const countChange = `INSERT INTO usage_changes VALUES (new.day, 1) ON CONFLICT DO UPDATE SET number = number + 1;`
+
 // usageSchema comes with a shard's first use of it. The triggers work under builds that know nothing of usage, too.
 var usageSchema = []hrana.Statement{
 	hrana.SQL(`CREATE TABLE IF NOT EXISTS usage (day INTEGER, name TEXT, id INTEGER, tally INTEGER, hash INTEGER,
@@ -39,6 +42,9 @@ var usageSchema = []hrana.Statement{
 	hrana.SQL(`CREATE TRIGGER IF NOT EXISTS usage_rescued AFTER UPDATE OF id ON databases
 		WHEN old.state = 2 AND new.state = 2 AND old.id != new.id BEGIN
 		UPDATE OR IGNORE usage SET id = new.id WHERE day IN (` + usedDays + `) AND name = old.name AND id = old.id; END`),
+	hrana.SQL(`CREATE TABLE IF NOT EXISTS usage_changes (day INTEGER PRIMARY KEY, number INTEGER NOT NULL)`),
+	hrana.SQL(`CREATE TRIGGER IF NOT EXISTS usage_added AFTER INSERT ON usage BEGIN ` + countChange + ` END`),
+	hrana.SQL(`CREATE TRIGGER IF NOT EXISTS usage_changed AFTER UPDATE ON usage BEGIN ` + countChange + ` END`),
 	hrana.SQL(`CREATE TRIGGER IF NOT EXISTS size_ended AFTER UPDATE OF id, state ON databases BEGIN
 		DELETE FROM sizes WHERE name = old.name; END`),
 	hrana.SQL(`CREATE TRIGGER IF NOT EXISTS size_moved AFTER DELETE ON databases BEGIN
@@ -278,20 +284,39 @@ func (d *Directory) Departed(ctx context.Context, p Period, after uint64, limit 
 	return departed[:min(limit, len(departed))], len(departed) > limit, err
 }
 
-// copyUsage copies the heir's part of a shard's usage from a day on, and returns the last day that it found.
-func (d *Directory) copyUsage(ctx context.Context, s topology.Shard, from Day) (Day, error) {
+// copyUsageAhead copies the heir's part of a shard's usage while that still changes. Once it no longer does, catchUp
+// copies the rest.
+func (d *Directory) copyUsageAhead(ctx context.Context, s topology.Shard) (catchUp func() error, _ error) {
+	before, err := d.step(ctx, s.System,
+		append(slices.Clip(usageSchema), hrana.SQL(`SELECT json_group_array(json_array(day, number)) FROM usage_changes`))...)
+	if err != nil {
+		return nil, err
+	}
+	return func() error {
+		changed, err := d.step(ctx, s.System, hrana.SQL(`SELECT day FROM usage_changes
+			WHERE (day, number) NOT IN (SELECT value->>0, value->>1 FROM json_each(?)) ORDER BY day LIMIT 1`,
+			before[len(before)-1].Rows[0][0].Text()))
+		if err != nil || len(changed[0].Rows) == 0 {
+			return err
+		}
+		return d.copyUsage(ctx, s, Day(changed[0].Rows[0][0].Int))
+	}, d.copyUsage(ctx, s, 0)
+}
+
+// copyUsage copies the heir's part of a shard's usage from a day on.
+func (d *Directory) copyUsage(ctx context.Context, s topology.Shard, from Day) error {
 	for last := (Tally{Day: from}); ; {
 		results, err := d.step(ctx, s.System, hrana.SQL(`SELECT * FROM usage
 			WHERE (day, name, id, tally) > (?, ?, ?, ?) AND hash >= ? AND hash < ? ORDER BY 1, 2, 3, 4 LIMIT ?`,
 			int64(last.Day), last.Name, last.Group, int64(last.ID), s.Cut, s.To, batch))
 		if LacksTable(err) {
-			return from, nil
+			return nil
 		} else if err != nil || len(results[0].Rows) == 0 {
-			return last.Day, err
+			return err
 		}
 		ts := tallies(results[0])
 		if _, err := d.step(ctx, *s.Heir, append(slices.Clip(usageSchema), mergeTallies(ts))...); err != nil {
-			return 0, err
+			return err
 		}
 		last = ts[len(ts)-1]
 	}

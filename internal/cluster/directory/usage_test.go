@@ -1,13 +1,16 @@
 package directory
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -145,6 +148,40 @@ func TestAShardRanksAMillionDatabases(t *testing.T) {
 		ranked, _, err := n.Rank(ctx, by, always, top, 100)
 		if t.Logf("by %s: %v", by, time.Since(began)); must(ranked, err)[0].Value != highest {
 			t.Errorf("the first is %v", ranked[0])
+		}
+	}
+}
+
+// A meddler acts once, just before a shard gives up part of its span.
+type meddler struct {
+	*node
+	act func()
+}
+
+func (m meddler) Open(s topology.System) systemsql.DB {
+	return func(c database.Call, done func(database.Reply)) {
+		if bytes.Contains(c.Body, []byte("UPDATE span")) {
+			m.act()
+		}
+		m.node.Open(s)(c, done)
+	}
+}
+
+func TestASplitCopiesTheUsageThatComesMeanwhile(t *testing.T) {
+	n, ctx := start(t), t.Context()
+	var late []Tally
+	for _, name := range n.fill()[:20] {
+		group := must(n.Get(ctx, name)).Group
+		n.record(tally(103, name, group, 1, 1)) // by a clock that was ahead
+		late = append(late, tally(100, name, group, 1, 10))
+	}
+	heir := n.found()
+	n.top.Hand(halve(n.top.Shards[0]), topology.System{Group: heir})
+	must(0, New(meddler{n, sync.OnceFunc(func() { n.record(late...) })}).CopyToHeir(ctx, n.top.Shards[0]))
+	n.top.Inherit(heir)
+	for _, of := range late {
+		if got := n.callsOf(of.Name, always); got != 11 {
+			t.Errorf("%s has %d calls", of.Name, got)
 		}
 	}
 }

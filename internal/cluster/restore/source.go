@@ -222,7 +222,8 @@ func (s *source) Drill(ctx context.Context, fill func(disk.File) error) error {
 			verdict, tenants, err = e.Message, e.Code == "SQLITE_ERROR", nil
 		}
 		if err == nil && verdict != "ok" && !tenants {
-			err = fmt.Errorf("%w: %.200s", saver.ErrUnsound, verdict)
+			// The verdict can quote a tenant's names and values, and this reaches the log and the scope observe.
+			err = fmt.Errorf("%w: PRAGMA integrity_check on `flotilla backup export` of it says why", saver.ErrUnsound)
 		}
 		return err
 	})
