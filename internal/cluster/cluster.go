@@ -99,9 +99,6 @@ type Cluster struct {
 	*rescue.Operator
 	*setaside.Copies
 
-	// sound ends, with the reason, if a sync of any part's files fails.
-	sound context.Context
-
 	env       *env.Env
 	members   *members.Members
 	groups    *remote.Groups
@@ -121,13 +118,12 @@ type Cluster struct {
 // it before the host starts, and [Cluster.Run] after.
 func New(o Options) *Cluster {
 	log := cmp.Or(o.Logger, slog.Default())
-	sound, failed := context.WithCancelCause(context.Background())
 	e := &env.Env{
 		Self: topology.Node{
 			Name: o.Name, Zone: o.Zone, Cell: o.Cell, HTTP: o.HTTP, Peer: o.Transport.Advertised(),
 			Init: topology.Digest(o.Founders),
 		},
-		Host: o.Host, Router: o.Router, Addresses: o.Transport, FS: disk.OnFailedSync(o.FS, failed),
+		Host: o.Host, Router: o.Router, Addresses: o.Transport, FS: o.FS,
 		Log: log, Upkeep: upkeep.NewTracker(log),
 		Wall: o.Wall, Revocations: cmp.Or(o.Revocations, new(auth.Revocations)),
 	}
@@ -140,7 +136,7 @@ func New(o Options) *Cluster {
 	}
 	m := members.New(e, o.Secret)
 	o.Transport.SetRoster(m)
-	c := &Cluster{sound: sound, env: e, members: m, groups: remote.New(m), space: space.New(e)}
+	c := &Cluster{env: e, members: m, groups: remote.New(m), space: space.New(e)}
 	if c.secure, c.peerNews = o.Secret != "", work.NewBell(); c.secure {
 		e.Revocations.FreshUntil(time.Time{})
 	}
@@ -176,13 +172,8 @@ func New(o Options) *Cluster {
 }
 
 // Run waits until the node has a cluster, and then does this node's share of its upkeep until ctx ends.
-// It returns nil then, [ErrRemoved], a failed sync, or the reason why the node cannot be a member.
+// It returns nil then, [ErrRemoved], or the reason why the node cannot be a member.
 func (c *Cluster) Run(ctx context.Context) error {
-	err := c.run(ctx)
-	return cmp.Or(context.Cause(c.sound), err)
-}
-
-func (c *Cluster) run(ctx context.Context) error {
 	c.env.Peers.ServeRelay()
 	c.groups.Serve(c.janitor.CheckLater)
 	for _, part := range []interface{ Serve() }{
@@ -194,7 +185,6 @@ func (c *Cluster) run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer stop(nil)
-	defer context.AfterFunc(c.sound, func() { stop(nil) })()
 	wg.Go(func() { stop(c.members.Run(ctx)) })
 	if err := c.bootstrap.Run(ctx); err != nil {
 		stop(err)

@@ -31,6 +31,9 @@ func (f *osFile) Lend(int) (uintptr, bool) { return f.fd, !f.exact }
 
 func (f *watchedFile) Lend(size int) (uintptr, bool) { return Lend(f.File, size) }
 
+// Whoever borrows a descriptor must act on the failure of its sync.
+func (f alarmedFile) Lend(size int) (uintptr, bool) { return Lend(f.File, size) }
+
 func (f countedFile) Lend(size int) (fd uintptr, ok bool) {
 	if fd, ok = Lend(f.File, size); ok {
 		f.counts.written.Add(uint64(size))

@@ -86,6 +86,10 @@ type alarmedFile struct {
 
 func (f alarmedFile) Sync() error { return f.fs.check(f.File.Sync()) }
 
+func (f alarmedFile) WriteBack(off, length int64) error {
+	return f.fs.check(f.File.WriteBack(off, length))
+}
+
 // SlowSync imitates a disk that does one sync at a time and takes at least d for each.
 func SlowSync(fs FS, d time.Duration) FS {
 	if d <= 0 {

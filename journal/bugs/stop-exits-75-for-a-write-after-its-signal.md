@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by.** CI, where `faults.TestNodesOfOneCPU` failed once. It then passed 25 times on a quiet machine, and failed 1 of 15 runs on a busy one.
+**Found by.** CI, where `faults.TestNodesOfOneCPU` failed once. It then passed 25 times on a quiet machine, and failed 2 of 24 runs on a busy one.
 
 **How it showed.** One of three nodes got SIGTERM, and exited 75: "this node has not heard of its last commits in time".
 

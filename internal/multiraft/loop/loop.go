@@ -126,9 +126,9 @@ func (l *Loop) Drain() { l.draining = true }
 // Draining reports whether Drain has been called.
 func (l *Loop) Draining() bool { return l.draining }
 
-// Stop ends the engine. Only the first reason is kept.
+// Stop ends the engine. The first reason is kept, unless a sync fails later.
 func (l *Loop) Stop(why error) {
-	if l.err == nil {
+	if l.err == nil || errors.Is(why, disk.ErrSync) && !errors.Is(l.err, disk.ErrSync) {
 		l.err = why
 	}
 }
