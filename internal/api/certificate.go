@@ -3,7 +3,11 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"crypto/rsa"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,7 +16,7 @@ import (
 )
 
 // certificate serves the key pair in two files, and follows changes to them. While they do not
-// make a pair, as between the two writes of a renewal, the last good one stays in use.
+// make a pair, as between the two writes of a renewal, or no client would take it, the last good one stays in use.
 type certificate struct {
 	certFile, keyFile string
 	log               *slog.Logger
@@ -41,11 +45,33 @@ func (c *certificate) load() (changed bool, _ error) {
 		return false, nil
 	}
 	pair, err := tls.X509KeyPair(cert, key)
+	if err == nil && c.pair != nil {
+		err = c.checkSuccessor(pair.Leaf, cert)
+	}
 	if err = cmp.Or(certErr, keyErr, err); err != nil {
 		return false, fmt.Errorf("loading the TLS certificate: %w", err)
 	}
 	c.pair, c.loaded = &pair, [2][]byte{cert, key}
 	return true, nil
+}
+
+// checkSuccessor refuses a certificate that would fail every new connection, given the file that has it.
+func (c *certificate) checkSuccessor(next *x509.Certificate, file []byte) error {
+	const leastRSABits = 1024 // crypto/rsa signs with no fewer
+	now := time.Now()
+	valid := func(leaf *x509.Certificate) bool { return !now.Before(leaf.NotBefore) && !now.After(leaf.NotAfter) }
+	for block := new(pem.Block); block != nil; {
+		block, file = pem.Decode(file)
+	}
+	switch key, isRSA := next.PublicKey.(*rsa.PublicKey); {
+	case bytes.Contains(file, []byte("-----BEGIN")):
+		return errors.New("its file is cut short")
+	case isRSA && key.N.BitLen() < leastRSABits:
+		return errors.New("its key is too short")
+	case valid(c.pair.Leaf) && !valid(next):
+		return fmt.Errorf("it is valid only from %v to %v", next.NotBefore, next.NotAfter)
+	}
+	return nil
 }
 
 func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {

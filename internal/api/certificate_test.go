@@ -13,11 +13,11 @@ import (
 	"time"
 )
 
-// writePair writes a self-signed certificate with a serial number, and its key.
+// writePair writes a self-signed certificate with a serial number, and its key. It has expired if that is zero.
 func writePair(t *testing.T, certFile, keyFile string, serial int64) {
 	public, private, err := ed25519.GenerateKey(nil)
 	check(t, err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotAfter: time.Now().AddDate(int(serial), 0, -1)}
 	cert, err := x509.CreateCertificate(nil, template, template, public, private)
 	check(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)
@@ -67,5 +67,13 @@ func TestCertificateFollowsItsFiles(t *testing.T) {
 	rewrite(make([]byte, len(key)))
 	expect(3)
 	rewrite(key)
+	expect(4)
+
+	writePair(t, certFile, keyFile, 0)
+	expect(4)
+	writePair(t, certFile, keyFile, 5)
+	leaf, err := os.ReadFile(certFile)
+	check(t, err)
+	check(t, os.WriteFile(certFile, append(leaf, leaf[:100]...), 0o600)) // cut inside its intermediate
 	expect(4)
 }

@@ -3,11 +3,13 @@ package tenants
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 type report struct {
@@ -171,4 +173,46 @@ func TestUsageSaysThatACrashHasLostCounts(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestUsageSaysSoTooIfTheDiskIsLost(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	create(c, "acme")
+	ask := func() (got struct {
+		report
+		Incomplete bool
+	}) {
+		c.Eventually("all nodes answer", func() error {
+			got.SilentNodes, got.Incomplete = nil, false
+			if err := c.Nodes[0].Admin("GET", "/v1/databases/acme/usage", nil, &got); err != nil || got.SilentNodes == nil {
+				return err
+			}
+			return fmt.Errorf("%v are silent", got.SilentNodes)
+		})
+		return got
+	}
+	if ask().Incomplete {
+		t.Error("a new cluster's usage is incomplete")
+	}
+	exec(c, c.Nodes[0].Client, "acme", "SELECT 1")
+	described, err := c.Nodes[0].Describe("acme")
+	if err != nil {
+		t.Fatal(err)
+	}
+	leader := c.Node(described.Leader)
+	leader.Kill()
+	leader.Wipe()
+	leader.Start()
+	c.Eventually("it is incomplete", func() error {
+		if got := ask(); !got.Incomplete {
+			return fmt.Errorf("it says %+v", got)
+		}
+		return nil
+	})
+	var lost error
+	if ask().Calls == 0 {
+		lost = errors.New("the call is not counted")
+	}
+	knownbug.ExpectRace(t, "crash-loses-usage", lost)
 }

@@ -6,12 +6,15 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"slices"
 	"strconv"
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // OpenDays has an empty file for each day of which some counts may be only in memory. A start that finds one has the
@@ -23,6 +26,14 @@ type gaps struct {
 	mu sync.Mutex
 	// marked has the days that have a file, and for each whether the root has yet to hear of a loss.
 	marked map[directory.Day]bool
+	mates  map[string]mate
+}
+
+// A mate is what a node has last seen of another in its cell.
+type mate struct {
+	disks []uint64
+	day   directory.Day // the last on which it was up
+	left  bool          // in good order
 }
 
 func fileOf(day directory.Day) string { return path.Join(OpenDays, strconv.FormatInt(int64(day), 10)) }
@@ -67,6 +78,32 @@ func (l *Ledger) unmark(before directory.Day) {
 	maps.DeleteFunc(l.gaps.marked, func(day directory.Day, lost bool) bool {
 		return day < before && !lost && l.FS.RemoveAll(fileOf(day)) == nil
 	})
+}
+
+// watchMates marks a day for a node that cannot: it has died, and has then lost its disk or been removed.
+func (l *Ledger) watchMates() {
+	v := l.members.View()
+	if v == nil {
+		return
+	}
+	l.gaps.mu.Lock()
+	defer l.gaps.mu.Unlock()
+	now, departed := map[string]mate{}, l.Host.Departed()
+	for _, name := range v.Mates {
+		m := mate{l.Host.Incarnations(name), l.gaps.mates[name].day, slices.Contains(departed, name)}
+		if l.Host.Peer(name) == multiraft.PeerUp {
+			m.day, m.left = directory.DayOf(l.Wall()), v.Node(name).State == topology.Draining // a removal has it write
+		}
+		now[name] = m
+	}
+	for name, was := range l.gaps.mates {
+		removed := v.Node(name) == nil || v.Node(name).State == topology.Removed
+		replaced := slices.ContainsFunc(now[name].disks, func(disk uint64) bool { return !slices.Contains(was.disks, disk) })
+		if was.day != 0 && len(was.disks) > 0 && !was.left && (removed || replaced) {
+			l.gaps.marked[was.day] = true
+		}
+	}
+	l.gaps.mates = now
 }
 
 var gapsSchema = hrana.SQL(`CREATE TABLE IF NOT EXISTS usage_gaps (day INTEGER PRIMARY KEY)`)

@@ -103,6 +103,7 @@ func New(m *members.Members, router Router, take func() map[uint64]database.Usag
 func (l *Ledger) Run(ctx context.Context) {
 	first := flushEvery - rand.N(flushEvery/2) // so that nodes which start together do not write together
 	for due, saved := time.Now().Add(first), true; work.Sleep(ctx, collectEvery); {
+		l.watchMates()
 		_ = l.markToday() // the next time tries again
 		if l.tell(ctx); time.Now().Before(due) {
 			l.collect()
@@ -187,6 +188,7 @@ func (l *Ledger) Flush(ctx context.Context, group uint64) error {
 	if err := l.members.Check(); err != nil {
 		return err
 	}
+	l.watchMates()
 	uncounted := l.router.Uncounted()
 	l.collect()
 	tallies, sizes := l.pending(group)
