@@ -79,8 +79,7 @@ func (d *Directory) ListAvailable(ctx context.Context, after string, limit int) 
 	work.Each(shards, len(shards), func(i int, s topology.Shard) {
 		ctx, cancel := context.WithTimeout(ctx, availableWithin)
 		defer cancel()
-		_, err := d.read(ctx, s, hrana.SQL(`SELECT 1`))
-		failed[i] = err != nil
+		failed[i] = d.probe(ctx, s) != nil
 	})
 	for i, s := range shards {
 		if failed[i] {
@@ -93,6 +92,13 @@ func (d *Directory) ListAvailable(ctx context.Context, after string, limit int) 
 		})
 	}).List(ctx, after, limit)
 	return entries, more, silent, err
+}
+
+// probe returns nil once all of a shard's names are answered for, be it by the shards that it has split into.
+func (d *Directory) probe(ctx context.Context, whole topology.Shard) error {
+	parts := d.limited(func(s topology.Shard) bool { return whole.From <= s.From && s.From < whole.To })
+	_, err := parts.onEach(ctx, func(string) hrana.Statement { return hrana.SQL(`SELECT 1`) })
+	return err
 }
 
 // On is List for the databases that are hinted to be on a node.
