@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
@@ -13,10 +12,7 @@ func TestAShardThatHasJustSplitIsNotSilent(t *testing.T) {
 	n.top.Hand(halve(n.top.Shards[0]), topology.System{Group: heir})
 	must(0, n.CopyToHeir(t.Context(), n.top.Shards[0]))
 	n.outdated = func() { n.top.Inherit(heir) }
-	whole := n.top.Shards[0]
-	inSpan := n.limited(func(s topology.Shard) bool { return s.From < whole.To })
-	entries, _, silent, err := inSpan.ListAvailable(t.Context(), "", len(names))
-	names = slices.DeleteFunc(names, func(name string) bool { return topology.Hash(name) >= whole.To })
+	entries, _, silent, err := n.ListAvailable(t.Context(), "", len(names))
 	if len(entries) != len(names) || len(silent) > 0 || err != nil {
 		t.Errorf("it lists %d of %d, and %v are silent: %v", len(entries), len(names), silent, err)
 	}
