@@ -24,7 +24,12 @@ type Spool struct {
 // serveSpool lets the other nodes fetch those.
 func (s *Server) serveSpool() {
 	if s.o.Peers != nil && s.o.Spool.Open != nil {
-		callSpooled.Handle(s.o.Peers, func(_ context.Context, id string) (io.ReadCloser, int64, error) { return s.o.Spool.Open(id) })
+		callSpooled.Handle(s.o.Peers, func(_ context.Context, id string) (io.ReadCloser, int64, error) {
+			file, size, err := s.o.Spool.Open(id)
+			// The other node reads it once its client has had all rows before, and hangs up on a client that pauses.
+			const largestCursor = 8 << 30
+			return rpc.Patient{ReadCloser: file, For: admission.TransferTime(largestCursor)}, size, err
+		})
 	}
 }
 

@@ -74,11 +74,14 @@ func (s *Server) serveCall(
 		trust(r, true) // the leader is asked about the token before such a body is read
 	}
 	body, hold, p := s.controller.ReadBody(grant, r.Body, r.ContentLength)
-	x := &admission.Exchange{Grant: grant, Kind: kind, Key: r.Header.Get("Idempotency-Key"), Body: body}
+	x := &admission.Exchange{Grant: grant, Kind: kind, Key: keyOf(r), Body: body}
 	var response admission.Response
 	var client database.Client
 	visit := workaround.Visit{Request: r, URLBaton: urlBaton, Exchange: x}
 	switch trust(r, p == nil); {
+	case p == nil && redirectToKey(w, r, x):
+		hold.Release()
+		return
 	case p == nil:
 		if c := connOf(r); c != nil {
 			visit.Conn, x.From = c.Conn, c.RemoteAddr()
@@ -90,13 +93,15 @@ func (s *Server) serveCall(
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(linger))
 		response = s.controller.Refuse(x, io.MultiReader(bytes.NewReader(body), r.Body))
 	default:
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(linger))
+		s.tracker.EndTransaction(grant, io.MultiReader(bytes.NewReader(body), r.Body))
 		response.Problem = p
 	}
 	if !response.Brief {
 		hold.Release()
 	}
 	defer hold.Release()
-	if kind != database.Cursor && !workaround.Follows(client) && belongsOnFastPath(r) {
+	if kind != database.Cursor && !workaround.Follows(client, body) && belongsOnFastPath(r) {
 		w.Header().Set("Connection", "close")
 	}
 	defer response.Hold.Release()

@@ -83,6 +83,9 @@ func withMark(baton []byte, m mark) []byte {
 	return append(slices.Clip(bare), strings.Repeat(markSign, int(m))...)
 }
 
+// Unbegun is the baton of a stream that has had only a BEGIN, which was refused.
+var Unbegun = string(withMark(nil, asUnbegun))
+
 // MarkGap returns the baton to go on with after a call that may have been lost.
 func MarkGap(baton []byte) []byte {
 	if _, had := cutMark(baton); baton == nil || had > gap {
@@ -101,10 +104,16 @@ func InTransaction(baton []byte) bool {
 	return s.inTransaction()
 }
 
-// AwaitsEnd reports whether a transaction's COMMIT, which gave this baton, has failed or is in doubt.
-func AwaitsEnd(baton []byte) bool {
-	s := peekBaton(baton)
-	return s.inTransaction() && (s.step.txn != 0 || s.ended == undone || s.ended == committed)
+// AfterCommit takes the batons before and after a COMMIT. If that has failed or is in doubt, it returns one that
+// waits for the client to end the transaction, and otherwise nil.
+func AfterCommit(before, after []byte) []byte {
+	switch s := peekBaton(after); {
+	case s.inTransaction() && (s.step.txn != 0 || s.ended == undone || s.ended == committed):
+		return after
+	case s.ended == over && peekBaton(before).step.txn != 0:
+		return withMark(after, asLost)
+	}
+	return nil
 }
 
 type batonCodec struct {

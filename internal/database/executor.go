@@ -81,6 +81,7 @@ type executor struct {
 	emptyCommit step   // of txn, once it has ended with nothing written; zero when recorded
 	vain        Intent // see foresee
 	refusedOne  bool   // a statement of this call has met the stream's ending, or caused it
+	changed     bool   // the call has had an INSERT, an UPDATE or a DELETE
 	storedRead  int    // see [Intent]
 
 	// Of the request that is running.
@@ -237,7 +238,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.onlyRead, x.commitUnrecorded, x.stuck = true, false, false
 	x.bill.RowsWritten, x.bill.RowsReturned = 0, 0
 	x.offClock, x.mask = false, x.call.maskErrors(&x.stream, &x.pipeline)
-	x.vain, x.refusedOne, x.storedRead = x.foresee(), false, 0
+	x.vain, x.refusedOne, x.changed, x.storedRead = x.foresee(), false, false, 0
 	if c.txn == nil && x.stream.step.txn != 0 {
 		x.stream.ended = cmp.Or(c.ended, lost)
 	}

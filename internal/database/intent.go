@@ -10,9 +10,11 @@ import (
 
 // An Intent is what a call means to do to its stream, if all its statements succeed. It is read from their text.
 type Intent struct {
-	Statements int
-	First      sqlite.Verb
-	MayEnd     bool // one of them may end a transaction
+	Statements    int
+	First         sqlite.Verb
+	MayEnd        bool // one of them may end a transaction
+	MayChange     bool // one of them may change rows or the schema
+	IsWholeStream bool // it opens its stream, and closes it
 	// Opens says that it begins a transaction and leaves that open, and Opener with what.
 	Opens  bool
 	Opener sqlite.Verb
@@ -76,6 +78,7 @@ func (i *Intent) add(verb sqlite.Verb, head []byte) {
 	// A BEGIN shows that the client has left the transaction that it had before the call.
 	wasOpen := i.open && (i.hasOwn || !isBegin(verb))
 	i.follow(verb, head)
+	i.MayChange = i.MayChange || verb.MayChange()
 	i.MayEnd = i.MayEnd || isEnd(verb) || verb == sqlite.MayEnd
 	i.ends = i.ends || isEnd(verb) || wasOpen && !i.open
 	if i.opensLast = i.open && !wasOpen; i.opensLast {
@@ -114,6 +117,7 @@ func (s *stream) intent(p *hrana.Pipeline) Intent {
 	for k := range p.Requests {
 		r := &p.Requests[k]
 		if r.Type == hrana.Close {
+			i.IsWholeStream = p.Baton == nil
 			break
 		}
 		i.at.request = k + 1

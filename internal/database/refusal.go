@@ -1,6 +1,10 @@
 package database
 
-import "github.com/flotilla-db/flotilla/internal/hrana"
+import (
+	"bytes"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
 
 // A node that fails a call as a whole has only its baton and its text. It leaves a mark on the baton, from which
 // the next leader takes the stream's ending: see belief.go.
@@ -117,4 +121,19 @@ func (s *stream) asksOutcome(i Intent) bool {
 		return i.MayEnd || s.mark >= inDoubt || s.ended == committed
 	}
 	return i.MayEnd && (s.ended == mixed || s.ended == untold)
+}
+
+// loseTransactionOf is for a malformed call, whose answer has no baton to mark. No COMMIT may go on without it.
+func (t *tenant) loseTransactionOf(x *executor, j *job) {
+	var s stream
+	if x.batons.decode(&s, hrana.FindBaton(bytes.NewReader(j.Body), 2*maxStoredBytes), j.Group) != nil || s.step.commitRow == 0 {
+		return
+	}
+	s.mark = gap
+	if r, _ := t.snapshots.unpark(&s, j); r != nil {
+		r.unlock()
+	}
+	if t.txn != nil && t.txn.step == s.step {
+		t.disconnect()
+	}
 }

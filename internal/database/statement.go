@@ -57,6 +57,9 @@ func (x *executor) execute(sql []byte, stmt *hrana.Stmt) error {
 		x.giveUp(undone)
 		return ErrBeginsInVain
 	}
+	if err := x.checkEarlierCalls(s, sql); err != nil {
+		return x.settle(sqlite.Other, inTxn, err)
+	}
 	x.note(s)
 	err = x.query(s, stmt)
 	if cap(s.Memo) > maxKeptMemo {
@@ -140,6 +143,9 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 		inTxn := !x.conn.Autocommit()
 		var s *sqlite.Stmt
 		if s, err = x.conn.PrepareNext(&script); err == nil {
+			err = x.checkEarlierCalls(s, nil)
+		}
+		if err == nil {
 			x.note(s)
 			err = s.Exec()
 		}

@@ -108,6 +108,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		reply, short := shortage(err)
 		if !short {
 			reply = Reply{Status: BadRequest, Message: err.Error()}
+			t.loseTransactionOf(x, j)
 		}
 		t.answer(j, reply)
 		return

@@ -89,3 +89,24 @@ func (x *executor) writesInVain(s *sqlite.Stmt) bool {
 	return x.vain.Opens && !s.ReadOnly() && !s.IsExplain() && !x.conn.Autocommit() && !x.readOnly() &&
 		cmp.Or(x.at.request-from.request, x.at.step-from.step) > 0
 }
+
+var errCounterLost = &sqlite.Error{Code: ErrBeginsInVain.Code,
+	Message: "last_insert_rowid() and changes() would give 0, since this client ends its stream after each write outside a " +
+		"transaction. Use what run() returns, or send both statements in one exec()"}
+
+// checkEarlierCalls refuses and releases a statement that relies on what an earlier call did, if that no longer holds.
+func (x *executor) checkEarlierCalls(s *sqlite.Stmt, sql []byte) (err error) {
+	switch {
+	case x.changed || x.call.System:
+	case x.stream.client == Native && (x.txn == nil || !s.ReadOnly()) &&
+		(x.conn.LastInsertRowID() == 0 && s.Calls("LAST_INSERT_ROWID", sql) ||
+			x.txn == nil && s.TotalChanges() == 0 && s.Calls("CHANGES", sql)):
+		err = errCounterLost
+	case x.conn.Autocommit() && !x.readOnly():
+		err = s.CheckCopy()
+	}
+	if x.changed = x.changed || err == nil && s.Verb() == sqlite.Change; err != nil {
+		s.Release()
+	}
+	return err
+}

@@ -2,7 +2,9 @@ package hrana
 
 import (
 	"bufio"
+	"bytes"
 	"io"
+	"regexp"
 )
 
 const (
@@ -31,6 +33,16 @@ func Outline(body io.Reader, limit int) (outline []byte, continues bool) {
 	}
 	return append(append([]byte(`{"baton":`), o.baton...), anyCall...), true
 }
+
+// FindBaton returns that of a call which may be malformed or cut short, or nil.
+func FindBaton(body io.Reader, limit int) []byte {
+	o := outliner{r: bufio.NewReader(body), limit: limit}
+	o.scan()
+	return bytes.Trim(o.baton, `"`)
+}
+
+// plainVerb is the start of a statement that leaves transactions as they are.
+var plainVerb = regexp.MustCompile(`(?i)^"(\\[nrt]| )*(INSERT|UPDATE|DELETE|REPLACE|SELECT|WITH|CREATE)\b`)
 
 // An outliner follows JSON only as far as its brackets and strings. The decoder judges the rest.
 type outliner struct {
@@ -64,7 +76,12 @@ func (o *outliner) scan() bool {
 					o.baton = append([]byte(nil), text...)
 				}
 			} else if !fits || len(text) > maxOutlined {
-				text = append(text[:0], anySQL...)
+				const scriptDepth = 3
+				if verb := plainVerb.Find(text[:min(len(text), maxOutlined)]); verb != nil && depth > scriptDepth {
+					text = append(verb, '"')
+				} else {
+					text = append(text[:0], anySQL...)
+				}
 			}
 			token = text
 		case '{', '[':

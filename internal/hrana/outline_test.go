@@ -22,6 +22,8 @@ func TestAnOutlineKeepsTheBatonAndWhatMayEndATransaction(t *testing.T) {
 		{"null arguments", call(execute(`"named_args":null,"sql":"args"`), commit),
 			call(execute(`"named_args":null,"sql":"args"`), commit), true},
 		{"a long text", call(execute(`"sql":"` + long + `"`)), call(execute(`"sql":` + anySQL)), true},
+		{"a long write", call(execute(`"sql":"\n insert ` + long + `"`)), call(execute(`"sql":"\n insert"`)), true},
+		{"a long script", call(`{"sql":"INSERT ` + long + `"}`), call(`{"sql":` + anySQL + `}`), true},
 		{"many requests", call(many), `{"baton":"b"` + anyCall, true},
 		{"the baton last", `{"requests":[` + many + `],"baton":"b"}`, `{"baton":"b"` + anyCall, true},
 		{"cut short", call(commit)[:40], `{"baton":"b"` + anyCall, true},

@@ -38,3 +38,15 @@ func (c *Conn) adoptChanges(count int64) error {
 
 // ownChanges is the connection's count, which may be another session's.
 func (c *Conn) ownChanges() int64 { return int64(C.sqlite3_changes64(c.c.db)) }
+
+// Calls reports whether the statement, which has that text, calls a function before it has changed anything.
+func (s *Stmt) Calls(function string, sql []byte) bool {
+	for w := sqltext.Words(sqltext.SkipEmpty(sql)); s.Verb() != define && !w.Ended() && !w.Take("RETURNING"); {
+		if !w.Take(function) {
+			w.Next()
+		} else if w.TakeByte('(') && w.TakeByte(')') {
+			return true
+		}
+	}
+	return false
+}

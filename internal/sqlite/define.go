@@ -35,6 +35,14 @@ func (s *Stmt) run() error {
 	return s.drain(more, err, nil)
 }
 
+// CheckCopy is [schema.DB.CheckCopy] for the table that the statement drops, if any.
+func (s *Stmt) CheckCopy() error {
+	if s.dropped == "" {
+		return nil
+	}
+	return s.conn.Schema().CheckCopy(s.dropped)
+}
+
 // dropTable runs a DROP TABLE.
 func (s *Stmt) dropTable() error {
 	c := s.conn

@@ -24,6 +24,9 @@ const (
 	with               // a Change unless it is read-only
 )
 
+// MayChange reports whether such a statement may change rows or the schema.
+func (v Verb) MayChange() bool { return v == Change || v == with || v == define }
+
 // VerbOf classifies the first statement in sql.
 func VerbOf(sql []byte) Verb {
 	verb, _ := classify(sql)

@@ -15,6 +15,28 @@ to be beyond any server. Reading the clients' source, and logging what they send
 
 A rollback by SQLite itself was already followed, and held in the new tests.
 
+## One state and two tables
+
+Release 0.1.0 met each breach with a guess, as the later sections describe, and testers found some thirty cases between the guesses. A baton named the leader's transaction, and nothing kept the client's.
+Now a stream has an *ending*, in `database/belief.go`. One table says what each kind of statement does in each ending. A second, in `refusal.go`, says what mark a node leaves on the baton of a call that fails as a whole.
+Sockets, cursors and scripts have no state of their own. Where a section below differs, this one holds.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| Does a `COMMIT` that fails on a deferred key free its stream? | No | A program that mends the key, as SQLite allows, would commit the mending alone |
+| Does one that is told of a lost transaction? | If nothing was refused before it in its call | Knex sends no `ROLLBACK`. But a client that sends `INSERT, COMMIT` again must not commit the insert |
+| Does a `BEGIN` within a script or batch? | Only if the client has had no `BEGIN` succeed, or has sent `COMMIT` | The serverless client adds one to a batch when it has forgotten the transaction around it |
+| Does a failed batch roll back the transaction that it began? | Only if it was to end it too | `transaction()` sends `BEGIN` with the first statement, whose error the application may catch |
+| Is a transaction refused that only reads, and ends by a `close`? | Only in a script, or if it is empty | It loses nothing, and the console reads so |
+| Is the native client held to a refused `BEGIN`? | No | Its calls block. By default no later `BEGIN` would succeed and free it |
+
+The test of the tables plays seven habits of clients against every fault at every call, and pairs of them. It found one mistake in the first version: a read-only transaction outlived a lost `ROLLBACK` if an earlier call had been refused.
+
+## Go's pool
+
+`db.Exec("BEGIN")` has the bytes of `db.Begin()`. A `base_url` would tell them apart, since the driver keeps it when the pool drops the baton. But it needs `--public-url` behind a proxy, and would move sound programs to that URL for good.
+The driver also keeps the highest `replication_index` that it has seen, and sends it with each statement. That needs no URL, so it carries the mark.
+
 ## The serverless client
 
 A first version also answered 400 and 413 as Hrana errors. The URL covers those too, so the documented statuses stay. It refused a `BEGIN` with status 400, of which
@@ -48,7 +70,7 @@ alone. Distrusting only the connection that had carried a large one did not help
 Refusing the `run()` of a statement that was prepared early breaks no program that worked: with one row or several, d1d15c9 lost the first and failed the `COMMIT`. Its `get()` and `all()`, and a
 prepared `BEGIN`, `COMMIT` or `ROLLBACK`, worked and still do. Such statements could be made to work through `base_url`. But that would move sound programs to a guessed URL, and still need the refusal where there is none.
 
-## A refused BEGIN
+## A refused BEGIN, in 0.1.0
 
 The first version failed a socket's statements until the next `BEGIN` or `ROLLBACK`. But helpers such as the two clients' `transaction()` send no `ROLLBACK` after a failed
 `BEGIN`, so a pooled stream would stay stuck. The question is whether a statement was sent before its client could know:

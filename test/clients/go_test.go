@@ -185,3 +185,33 @@ func TestGoOverWebSocketIsToldToUseHTTP(t *testing.T) {
 		t.Errorf("the write got %v", err)
 	}
 }
+
+func TestGoIsRefusedWhatItsPoolWouldDrop(t *testing.T) {
+	db := open(t, startCluster(t), "acme")
+	refused := func(sql string) {
+		t.Helper()
+		if _, err := db.Exec(sql); err == nil || !strings.Contains(err.Error(), "SQLITE_MISUSE") {
+			t.Errorf("%s got %v", sql, err)
+		}
+	}
+	const write = "INSERT INTO lines VALUES ('stray', 1)"
+	for _, sql := range []string{"BEGIN IMMEDIATE", "BEGIN; " + write, "PRAGMA query_only = ON"} {
+		refused(sql)
+	}
+	_, err := db.Exec("BEGIN")
+	check(t, err)
+	refused(write)
+	_, _ = db.Exec("ROLLBACK")
+
+	for _, end := range []func(*sql.Tx) error{(*sql.Tx).Commit, (*sql.Tx).Rollback} {
+		tx, err := db.Begin()
+		check(t, err)
+		_, _ = tx.Exec("INSERT INTO lines VALUES (NULL, 1)")
+		check(t, end(tx))
+		_, err = db.Exec("INSERT INTO lines VALUES ('sound', 1)")
+		check(t, err)
+	}
+	if lines := countLines(t, db); len(lines) != 1 || lines["sound"] != 2 {
+		t.Errorf("the lines are %v", lines)
+	}
+}

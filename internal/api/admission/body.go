@@ -18,7 +18,7 @@ func (g *Controller) MaxBody() int64 { return g.maxBody }
 
 // ReadBody reads a body for a database within the limit and the budget. size is its length, or
 // negative if that is unknown. Release the Hold once the call is answered. With a Problem, it returns
-// what it has taken from r before it found no room.
+// the start of what it has taken from r, which is all of that if it found no room.
 func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hold, *Problem) {
 	if size < 0 {
 		return g.readUnsized(grant, r)
@@ -31,9 +31,9 @@ func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hol
 		return nil, Hold{}, p
 	}
 	body := make([]byte, size)
-	if _, err := io.ReadFull(r, body); err != nil {
+	if n, err := io.ReadFull(r, body); err != nil {
 		hold.Release()
-		return nil, Hold{}, unreadable(err)
+		return startOf(body[:n]), Hold{}, unreadable(err)
 	}
 	return body, hold, nil
 }
@@ -54,14 +54,17 @@ func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Probl
 	switch {
 	case err != nil:
 		hold.Release()
-		return nil, Hold{}, unreadable(err)
+		return startOf(body), Hold{}, unreadable(err)
 	case int64(len(body)) > g.maxBody:
 		hold.Release()
-		return nil, Hold{}, g.tooLarge()
+		return startOf(body), Hold{}, g.tooLarge()
 	}
 	hold.Shrink(int64(len(body)))
 	return body, hold, nil
 }
+
+// startOf returns as much of a body as needs no Hold.
+func startOf(body []byte) []byte { return bytes.Clone(body[:min(len(body), Small)]) }
 
 var scratch = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 

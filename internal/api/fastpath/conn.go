@@ -3,6 +3,7 @@
 package fastpath
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"net/http"
@@ -130,6 +131,9 @@ func (c *conn) read(l *loop) error {
 		c.state, c.entered, c.began = reading, time.Time{}, l.now
 	}
 	r, verdict := parse(l.in[:n], min(admission.Small, l.fastPath.o.Controller.MaxBody()))
+	if verdict == errShortBody && err != nil && bytes.Contains(l.in[:n], []byte(`"baton"`)) {
+		verdict = errForeign // where its transaction is ended
+	}
 	switch verdict {
 	case nil:
 		// A client that closed its half after a whole request still gets the response.

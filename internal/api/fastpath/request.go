@@ -68,7 +68,7 @@ func parse(b []byte, maxBody int64) (r request, err error) {
 		return r, errShortBody
 	}
 	r.authorization, r.key, r.body = h.authorization, h.key, b[r.size:][:length]
-	if r.client = workaround.Identify(h.version, r.kind, r.body); workaround.Follows(r.client) {
+	if r.client = workaround.Identify(h.version, r.kind, r.body); workaround.Follows(r.client, r.body) {
 		return r, errForeign
 	}
 	r.size += length

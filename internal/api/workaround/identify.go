@@ -30,8 +30,10 @@ func Identify(version []byte, kind database.Kind, body []byte) database.Client {
 	return database.AnyClient
 }
 
-// Follows reports whether a client's calls need a Tracker. For the others, [database.Client.Sign] is enough.
-func Follows(c database.Client) bool { return c == database.Native || c == database.Serverless }
+// Follows reports whether a call needs a Tracker. For the others, [database.Client.Sign] is enough.
+func Follows(c database.Client, body []byte) bool {
+	return c == database.Native || c == database.Serverless || c == database.GoDriver && followsGo(body)
+}
 
 // isNative knows that client behind a proxy that drops its header: no other ends a batch with this field.
 func isNative(body []byte) bool {

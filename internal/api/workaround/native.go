@@ -67,8 +67,7 @@ func (t *Tracker) doClosing(x *admission.Exchange, intent database.Intent, baton
 	if r.Problem != nil {
 		return r
 	}
-	baton = hrana.BatonOf(r.Body, false)
-	if !database.AwaitsEnd(baton) {
+	if baton = database.AfterCommit(baton, hrana.BatonOf(r.Body, false)); baton == nil {
 		r.Body = hrana.Extend(r.Body, nil, func(w *hrana.Writer) { w.OK(hrana.Close) })
 		return r
 	}

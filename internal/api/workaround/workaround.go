@@ -1,4 +1,4 @@
-// Package workaround keeps two stock clients within their transactions. Both lose track of one in
+// Package workaround keeps three stock clients within their transactions. All lose track of one in
 // ways that only the node which accepts their calls can see: by a call's URL, or by its connection. The
 // workarounds that need neither are in database/workarounds.go.
 //
@@ -7,6 +7,7 @@
 package workaround
 
 import (
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -74,6 +75,8 @@ func (t *Tracker) Do(v Visit) (admission.Response, database.Client) {
 		return t.o.Controller.Do(x), database.AnyClient
 	case client == database.Native:
 		return t.doNative(v), client
+	case client == database.GoDriver && followsGo(x.Body):
+		return t.doGo(x), client
 	case client == database.Serverless:
 		return t.doServerless(v), client
 	}
@@ -83,6 +86,14 @@ func (t *Tracker) Do(v Visit) (admission.Response, database.Client) {
 func (t *Tracker) send(x *admission.Exchange, client database.Client, body []byte) admission.Response {
 	x.Body = client.Sign(body)
 	return t.o.Controller.Do(x)
+}
+
+// EndTransaction is for a call that cannot be read. If its start has a baton, no COMMIT may go on without it.
+func (t *Tracker) EndTransaction(grant admission.Grant, call io.Reader) {
+	if baton := hrana.FindBaton(io.LimitReader(call, admission.Small), admission.Small); baton != nil {
+		r := t.send(&admission.Exchange{Grant: grant, Kind: database.PipelineV3}, database.HungUp, closeCall(baton))
+		r.Hold.Release()
+	}
 }
 
 // closeCall returns the body of a call that rolls a stream's transaction back.

@@ -40,7 +40,7 @@ func (p *Peers) failureOf(err error) failure {
 
 func (p *Peers) writeFailure(w http.ResponseWriter, f failure) {
 	w.WriteHeader(http.StatusConflict)
-	json.NewEncoder(answerWriter{w}).Encode(&f)
+	json.NewEncoder(answerWriter{w, unread}).Encode(&f)
 }
 
 func (p *Peers) readError(node string, resp *http.Response) error {

@@ -70,7 +70,7 @@ func (m Method[Q, A]) HandleFile(p *Peers, serve func(context.Context, Q, io.Rea
 			p.writeError(w, err)
 			return
 		}
-		json.NewEncoder(answerWriter{w}).Encode(answer)
+		json.NewEncoder(answerWriter{w, unread}).Encode(answer)
 	})
 }
 
@@ -156,7 +156,11 @@ func writeFile(w http.ResponseWriter, file io.Reader, size int64) {
 	if size >= 0 {
 		w.Header().Set("Content-Length", fmt.Sprint(size))
 	}
-	if _, err := io.Copy(answerWriter{w}, file); err != nil && size < 0 {
+	patience := unread
+	if patient, ok := file.(Patient); ok {
+		patience = patient.For
+	}
+	if _, err := io.Copy(answerWriter{w, patience}, file); err != nil && size < 0 {
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -82,10 +82,19 @@ func (r *requestReader) extend() {
 	_ = http.NewResponseController(r.w).SetReadDeadline(time.Now().Add(silence))
 }
 
+// Patient is a file of a [Download] whose caller may leave it unread for that long.
+type Patient struct {
+	io.ReadCloser
+	For time.Duration
+}
+
 // An answerWriter fails if the caller stops reading. net/http lifts the deadline after the answer.
-type answerWriter struct{ w http.ResponseWriter }
+type answerWriter struct {
+	w        http.ResponseWriter
+	patience time.Duration
+}
 
 func (a answerWriter) Write(p []byte) (int, error) {
-	_ = http.NewResponseController(a.w).SetWriteDeadline(time.Now().Add(unread))
+	_ = http.NewResponseController(a.w).SetWriteDeadline(time.Now().Add(a.patience))
 	return a.w.Write(p)
 }

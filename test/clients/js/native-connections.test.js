@@ -120,20 +120,14 @@ test("a transaction that leaves rows unread commits, at worst when it is tried a
     for (const [name, read] of Object.entries(partial)) {
       for (let attempt = 1; ; attempt++) {
         try {
-          db.exec("BEGIN");
-          read(db);
-          db.exec(insert(name));
-          db.exec("COMMIT");
+          db.transaction(() => {
+            read(db);
+            db.exec(insert(name));
+          })();
           break;
         } catch (error) {
           t.diagnostic(`${name} was refused`);
           if (attempt === 5 || !cluster.mentions(error, "NOT_APPLIED")) throw error;
-        }
-        // After a refused COMMIT this fails too, and db.transaction() would throw that error in its place.
-        try {
-          db.exec("ROLLBACK");
-        } catch (error) {
-          assert.match(String(error), /no transaction is active/);
         }
       }
     }
@@ -145,15 +139,19 @@ test("nothing joins a transaction that began at a stopping node", async (t) => {
   t.after(cluster.restartKilled);
   const { name, open } = await setUp();
   const [first] = String(process.env.NODES).split(",");
-  const leadsAtFirst = (await cluster.leaderAddress(name)) === first;
-  const db = open(routes[leadsAtFirst ? "second, then the others" : "first, then the others"]);
-  await cluster.beginStop(leadsAtFirst ? 1 : 0);
-  try {
-    db.exec(`BEGIN; ${insert("earlier")}`);
-  } catch {
-    return t.skip("the node had stopped already");
+  for (let attempt = 1; ; attempt++) {
+    const leadsAtFirst = (await cluster.leaderAddress(name)) === first;
+    const db = open((await startRoutes())[leadsAtFirst ? "second, then the others" : "first, then the others"]);
+    await cluster.beginStop(leadsAtFirst ? 1 : 0);
+    try {
+      db.exec(`BEGIN; ${insert("earlier")}`);
+    } catch (error) {
+      if (attempt === 5) throw error;
+      await cluster.restartKilled(); // the node had stopped already
+      continue;
+    }
+    return loseEnd(db, name);
   }
-  loseEnd(db, name);
 });
 
 test("nothing joins a transaction whose connection's node has died", async (t) => {

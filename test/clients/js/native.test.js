@@ -80,3 +80,39 @@ test("postings that are sent whole survive the death of their leader", async (t)
     query: async (sql) => db.prepare(sql).all(),
   });
 });
+
+test("a counter that ended with its stream is an error, not 0", async () => {
+  const db = (await open()).connect("");
+  const [entry, line] = ["INSERT INTO entries (ref) VALUES ('a')", "INSERT INTO lines (ref, amount) VALUES ('a', last_insert_rowid())"];
+  db.exec(entry);
+  assert.throws(() => db.exec(line), /SQLITE_MISUSE/);
+  assert.throws(() => db.prepare("SELECT Changes ( )").get(), /SQLITE_MISUSE/);
+  db.exec(`${entry}; ${line}`);
+  db.exec("CREATE TRIGGER counts AFTER DELETE ON lines BEGIN SELECT changes(); END");
+  assert.deepEqual(db.prepare("SELECT amount FROM lines").all(), [{ amount: 2 }]);
+});
+
+test("a COMMIT in doubt can be sent again, and a ROLLBACK in doubt ends the transaction", async (t) => {
+  t.after(cluster.resumePaused);
+  for (const asks of [true, false]) {
+    const { name, authToken } = await cluster.createDatabase();
+    const db = new Database(`http://${await cluster.leaderAddress(name)}/db/${name}/?transactions=yes`, { authToken });
+    const told = (/** @type {string} */ sql) => {
+      try {
+        db.exec(sql);
+        return "ok";
+      } catch (error) {
+        return String(error);
+      }
+    };
+    db.exec("CREATE TABLE t (a); BEGIN; INSERT INTO t VALUES (1)");
+    await cluster.pauseFollowers(name);
+    let answer = told("COMMIT");
+    assert.match(answer, /OUTCOME_UNKNOWN/);
+    if (!asks) assert.match(told("ROLLBACK"), /OUTCOME_UNKNOWN/);
+    assert.equal(db.inTransaction, asks);
+    await cluster.resumePaused();
+    while (asks && /OUTCOME_UNKNOWN/.test(answer)) answer = told("COMMIT");
+    if (asks) assert.match(answer, /^ok|NOT_APPLIED/);
+  }
+});

@@ -1,0 +1,18 @@
+# A lost PRAGMA foreign_keys = OFF let a refill empty child tables
+
+Status: fixed
+
+Also: go-refill-after-foreign-keys-off-empties-children, js-refill-after-foreign-keys-off-empties-children, native-refill-after-foreign-keys-off-empties-children.
+
+**Found by** the tester of known issues, and the tester of clients.
+
+**How it showed.** The PRAGMA succeeded and ended with its stream. A `DELETE` or `REPLACE` of the parents then cascaded. A rebuild in several calls also lost rows that were written between its copy and its drop.
+
+**Cause.** The database remembered the PRAGMA, and guessed from a later statement's shape whether it relied on that.
+
+**Fix.** The PRAGMA is refused if its stream may end and its call does not use it, and so are `query_only`, `recursive_triggers` and `legacy_alter_table`. The notes on stray PRAGMAs are gone.
+Outside a transaction, `DROP TABLE` fails if a `__new_` copy from an earlier call has other rows, as far as the columns that keep their name and type show.
+
+**Test.** `TestAPragmaThatWouldEndUnusedIsRefused`, `TestARebuildInSeveralCallsLosesNoWrite` and `drizzle-kit.test.js`.
+
+**Cost.** drizzle-kit needs `dialect: "turso"` to rebuild a table once any foreign key has an action. Such a drop reads both tables. A program that uses the PRAGMA in one call, and counts on it in the next, is not noticed.
