@@ -101,3 +101,26 @@ func TestTheNativeClientsBugHasAReproduction(t *testing.T) {
 	}
 	knownbug.Expect(t, "native-client-stays-in-its-transaction", broken)
 }
+
+func TestGoCommitsNoTransactionThatLacksAnUnansweredCall(t *testing.T) {
+	c := startCluster(t)
+	target, err := url.Parse(c.url)
+	check(t, err)
+	proxy := httptest.NewServer(dropping("'dropped'", httputil.NewSingleHostReverseProxy(target)))
+	t.Cleanup(proxy.Close)
+	c.url = proxy.URL
+	db := open(t, c, "acme")
+	var broken error
+	for attempt := 0; attempt < 5 && broken == nil; attempt++ { // a slow machine can cost one its leader
+		tx, err := db.Begin()
+		if err != nil {
+			continue
+		}
+		_, _ = tx.Exec("INSERT INTO lines VALUES ('debit', 5)")
+		_, _ = tx.Exec("INSERT INTO lines VALUES ('dropped', -5)")
+		if tx.Commit() == nil {
+			broken = fmt.Errorf("the lines are %v", countLines(t, db))
+		}
+	}
+	knownbug.Expect(t, "commit-after-an-unanswered-call-commits-half", broken)
+}

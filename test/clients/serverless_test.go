@@ -42,14 +42,7 @@ func TestTheServerlessClientCommitsNoPartOfATransaction(t *testing.T) {
 	forward := http.StripPrefix("/sql", &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) },
 	})
-	proxy.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		if bytes.Contains(body, []byte("'dropped'")) {
-			panic(http.ErrAbortHandler)
-		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		forward.ServeHTTP(w, r)
-	})
+	proxy.Config.Handler = dropping("'dropped'", forward)
 	proxy.Start()
 
 	token := c.token("acme", false)
@@ -65,4 +58,16 @@ func TestTheServerlessClientCommitsNoPartOfATransaction(t *testing.T) {
 	if lines := fmt.Sprint(countLines(t, db)); lines != "map[after:1 alone:1 sound:1]" {
 		t.Errorf("the lines are %s", lines)
 	}
+}
+
+// dropping breaks the connection of each call that has a text.
+func dropping(text string, forward http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if bytes.Contains(body, []byte(text)) {
+			panic(http.ErrAbortHandler)
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		forward.ServeHTTP(w, r)
+	})
 }

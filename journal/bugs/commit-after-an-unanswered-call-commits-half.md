@@ -1,0 +1,14 @@
+# The Go driver's COMMIT goes on without a call that never arrived
+
+Status: open
+
+**Found by** the tester of clients.
+
+**How it shows.** A debit succeeds, and the credit is lost in a proxy. The program ignores that error and commits, which stores the debit alone. So it is with the native client under `?transactions=yes`.
+
+**Cause.** Both keep their baton after a call without an answer, and number no calls.
+
+**Why no node can fix it.** A call that fails on the way changes nothing that the driver sends: its baton, its URL and its replication index all come from answers. Its connections belong to a pool that all streams share.
+So the nodes get the same bytes as for a transaction that never had the credit, and could only refuse every `db.Begin()`. The driver could drop its stream, as the JavaScript clients do.
+
+**Test.** `TestGoCommitsNoTransactionThatLacksAnUnansweredCall`, which is expected to fail.
