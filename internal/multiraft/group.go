@@ -63,6 +63,8 @@ type group struct {
 	viewChanges uint32
 	// rot is why it cannot read its entries, if so. See rot.go.
 	rot error
+	// held is an entry that it treats as acknowledged, committed or not. See fork.go.
+	held uint64
 
 	// config is the last one applied. members is parallel to config.Members.
 	config  Config

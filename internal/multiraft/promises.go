@@ -57,6 +57,8 @@ func (g *group) deliver(m *pb.Message) {
 	self, position := g.n.identity, g.n.identity.Standing().Position
 	switch kind := m.GetType(); {
 	case m.GetReject():
+	case kind == pb.MsgPreVoteResp:
+		m.RejectHint = new(uint64(bit(g.mayHaveForgotten())))
 	case kind == pb.MsgStorageAppendResp && g.log.Applied() == g.log.Commit():
 		_ = g.raft.Step(m) // no entry waits for this to be applied, so Raft will have nothing to say
 		return

@@ -115,6 +115,7 @@ func (s *Self) Tick(settled bool) {
 		s.keepers.proposed = nil
 	}
 	s.keepers.tick()
+	s.forgetRestores()
 }
 
 // asks reports whether one of a peer's incarnations has yet to answer this node's start.
