@@ -64,7 +64,7 @@ so it goes on if this command is interrupted.`,
 }
 
 func nodeRemove(r *remote) *cobra.Command {
-	var lost []string
+	var without client.GivenUp
 	cmd := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Take a node out of the cluster",
@@ -84,7 +84,7 @@ If a node waits for one of those, that revokes the tokens of all databases.`,
 				return err
 			}
 			running := n.State == cluster.NodeUp || n.State == cluster.NodeDraining
-			if running && slices.Contains(lost, n.Name) {
+			if running && slices.Contains(without.Lost, n.Name) {
 				return fmt.Errorf("%s is running, so it is not lost; leave it out of --lost", n.Name)
 			}
 			if running {
@@ -92,7 +92,7 @@ If a node waits for one of those, that revokes the tokens of all databases.`,
 					return err
 				}
 			}
-			warning, err := r.Remove(ctx, n.Name, lost)
+			warning, err := r.Remove(ctx, n.Name, without)
 			if err != nil {
 				return err
 			}
@@ -100,12 +100,13 @@ If a node waits for one of those, that revokes the tokens of all databases.`,
 			return r.report(named{n.Name}, "Removed %s.", n.Name)
 		}),
 	}
-	lostFlag(cmd, &lost)
+	lostFlags(cmd, &without)
 	return cmd
 }
 
 func nodeConfirm(r *remote) *cobra.Command {
-	return &cobra.Command{
+	var acceptLoss bool
+	cmd := &cobra.Command{
 		Use:   "confirm NAME",
 		Short: "Let a node that waits for a witness go on",
 		Long: `A node that starts may wait for peers that alone would know if its disk were an old
@@ -115,17 +116,22 @@ It does not help a node that has started and lacks peers: see 'flotilla db rescu
 
 If the disk was restored from a backup or a snapshot, do not confirm it: acknowledged
 writes could be lost, and revoked tokens work again. Bring the peers back, or empty the
-node's data directory.`,
+node's data directory. A node that can tell that its directory is a copy refuses, unless
+you add --accept-data-loss.`,
 		Example:           "  flotilla node confirm n2",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: r.complete(r.nodeNames),
 		RunE: r.run(func(ctx context.Context, args []string) error {
-			if err := r.ConfirmDisk(ctx, args[0]); err != nil {
+			if err := r.ConfirmDisk(ctx, args[0], acceptLoss); err != nil {
 				return err
 			}
 			return r.report(named{args[0]}, "%s does not wait for a witness.", args[0])
 		}),
 	}
+	// Starts a node from a copy of its directory, and is off because that may lack acknowledged writes. Give it
+	// if the original and the peers are gone. It has no gain to measure. See journal/bugs/confirmed-old-disk-loses-writes.md.
+	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "go on from a copied directory, without what it lacks")
+	return cmd
 }
 
 func (r *remote) node(ctx context.Context, name string) (cluster.Node, error) {

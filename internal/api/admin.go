@@ -60,8 +60,8 @@ type Cluster interface {
 
 	Nodes(ctx context.Context) ([]cluster.Node, error)
 	Drain(ctx context.Context, node string) error
-	ConfirmDisk(ctx context.Context, node string) error
-	Remove(ctx context.Context, node string, lost []string) error
+	ConfirmDisk(ctx context.Context, node string, acceptLoss bool) error
+	Remove(ctx context.Context, node string, lost []string, o ...rescue.Option) error
 	Overview(ctx context.Context) (cluster.Overview, error)
 }
 
@@ -270,7 +270,7 @@ func (a admin) confirm(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	name := r.PathValue("node")
-	return http.StatusOK, named{name}, a.cluster.ConfirmDisk(r.Context(), name)
+	return http.StatusOK, named{name}, a.cluster.ConfirmDisk(r.Context(), name, r.URL.Query().Get("accept_data_loss") == "true")
 }
 
 func (a admin) nodes(r *http.Request) (int, any, error) {

@@ -23,14 +23,18 @@ func decodeExactly(r *http.Request, v any, form string) error {
 // givenUp is what a rescue is to go on without.
 type givenUp struct {
 	Lost          []string
+	LostAreOff    bool `json:"lost_are_off"`
 	WithoutBackup bool `json:"without_backup"`
 }
 
-func (g givenUp) options() []rescue.Option {
+func (g givenUp) options() (all []rescue.Option) {
 	if g.WithoutBackup {
-		return []rescue.Option{rescue.WithoutBackup}
+		all = append(all, rescue.WithoutBackup)
 	}
-	return nil
+	if g.LostAreOff {
+		all = append(all, rescue.LostAreOff)
+	}
+	return all
 }
 
 func (a admin) rescue(r *http.Request) (int, any, error) {
@@ -38,7 +42,7 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 		Node string
 		givenUp
 	}
-	if err := decodeExactly(r, &q, `{"node": NAME, "lost": [NAME, ...], "without_backup": true}`); err != nil {
+	if err := decodeExactly(r, &q, `{"node": NAME, "lost": [NAME, ...], "lost_are_off": true, "without_backup": true}`); err != nil {
 		return 0, nil, err
 	}
 	db, err := cluster.ParseRef(r.PathValue("name"), r.URL.RawQuery)
@@ -60,7 +64,7 @@ func (a admin) rescueAll(r *http.Request) (int, any, error) {
 		After string
 		givenUp
 	}
-	if err := decodeExactly(r, &q, `{"after": NEXT, "lost": [NAME, ...], "without_backup": true}`); err != nil {
+	if err := decodeExactly(r, &q, `{"after": NEXT, "lost": [NAME, ...], "lost_are_off": true, "without_backup": true}`); err != nil {
 		return 0, nil, err
 	}
 	if err := a.checkDeadline(r); err != nil {
@@ -79,7 +83,8 @@ func (a admin) remove(r *http.Request) (int, any, error) {
 	}
 	name := r.PathValue("node")
 	lost := strings.FieldsFunc(r.URL.Query().Get("lost"), func(c rune) bool { return c == ',' })
-	if err := a.cluster.Remove(r.Context(), name, lost); err != nil {
+	without := givenUp{LostAreOff: r.URL.Query().Get("lost_are_off") == "true"}
+	if err := a.cluster.Remove(r.Context(), name, lost, without.options()...); err != nil {
 		return 0, nil, err
 	}
 	return http.StatusOK, cluster.RescueOutcome{Name: name, Warning: a.cluster.Unfenced(r.Context(), lost)}, nil

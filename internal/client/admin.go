@@ -267,8 +267,10 @@ func (c *Client) SetMaxSize(ctx context.Context, db cluster.Ref, size int64) err
 // GivenUp is what a rescue is to go on without.
 type GivenUp struct {
 	// Lost names the nodes that are gone for good.
-	Lost   []string `json:"lost"`
-	Backup bool     `json:"without_backup,omitempty"`
+	Lost []string `json:"lost"`
+	// LostAreOff is the operator's word that they do not run.
+	LostAreOff bool `json:"lost_are_off,omitempty"`
+	Backup     bool `json:"without_backup,omitempty"`
 }
 
 type rescueRequest struct {
@@ -330,16 +332,22 @@ func (c *Client) Drain(ctx context.Context, node string) error {
 	return c.promptly(ctx, exchange{method: http.MethodPost, path: nodePath(node) + "/drain"}, nil, nil)
 }
 
-// ConfirmDisk tells a node that its disk is its latest, so that it waits for no witness.
-func (c *Client) ConfirmDisk(ctx context.Context, node string) error {
+// ConfirmDisk tells a node that its disk is its latest, so that it waits for no witness. One that
+// knows its directory to be a copy needs acceptLoss.
+func (c *Client) ConfirmDisk(ctx context.Context, node string, acceptLoss bool) error {
 	x := exchange{method: http.MethodPost, path: nodePath(node) + "/confirm"}
+	if acceptLoss {
+		x.path += "?accept_data_loss=true"
+	}
 	return c.promptly(ctx, x, nil, nil)
 }
 
-// Remove makes the cluster forget a drained or dead node. Lost names the nodes that are gone for
-// good.
-func (c *Client) Remove(ctx context.Context, node string, lost []string) (warning string, _ error) {
-	path := nodePath(node) + "?lost=" + url.QueryEscape(strings.Join(lost, ","))
+// Remove makes the cluster forget a drained or dead node.
+func (c *Client) Remove(ctx context.Context, node string, without GivenUp) (warning string, _ error) {
+	path := nodePath(node) + "?lost=" + url.QueryEscape(strings.Join(without.Lost, ","))
+	if without.LostAreOff {
+		path += "&lost_are_off=true"
+	}
 	var reply struct{ Warning string }
 	err := c.promptly(ctx, exchange{method: http.MethodDelete, path: path, lengthy: true}, nil, &reply)
 	return reply.Warning, err

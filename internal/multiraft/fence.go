@@ -23,6 +23,9 @@ func (e *Engine) Fence(lost PeerDisk, done func(Refusal, error)) {
 	})
 }
 
+// WouldRefuse returns what Fence would for each of some disks that are given up together. It changes nothing.
+func (e *Engine) WouldRefuse(lost []PeerDisk) []Refusal { return e.identity.WouldRefuse(e.name, lost) }
+
 func (e *Engine) refuse(lost PeerDisk, done func(Refusal, error)) {
 	switch {
 	case e.stopping():

@@ -16,8 +16,8 @@ func (s *scene) restoreTwoOfFive(first *node) (abandoned *version) {
 	ofB, ofD, from := s.b.disk.Clone(), d.disk.Clone(), s.db.tip
 	s.c.crash(true)
 	e.crash(true)
+	s.run(steadyFor) // until d has dropped a keeper, or nobody could tell that it is restored
 	s.writeAtOneOf(s.a, s.b)
-	s.run(300 * time.Millisecond) // until d has dropped a keeper, or nobody could tell that it is restored
 	s.cutPower()
 	s.restore(s.b, ofB)
 	s.restore(d, ofD)

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -15,7 +17,31 @@ import (
 
 // A node answers clients only with the help of its keepers. Once enough of those refuse a lost disk, it is
 // fenced: it can never answer again, even if it runs beside other lost ones. If too many of its keepers are
-// lost with it, nothing can stop them, and the operator must be told.
+// lost with it, nothing can stop them but the operator, whose word for that must come before any is given up.
+
+// LostAreOff is that word: the nodes that are named as lost are switched off.
+const LostAreOff = WithoutBackup + 1
+
+// requireFence refuses to go on without nodes that could go on too. While some other is silent, none is given up.
+func (r *rescue) requireFence(ctx context.Context) error {
+	v := r.members.View()
+	fresh := slices.DeleteFunc(slices.Clone(r.lost), v.GivenUp)
+	if len(fresh) == 0 || len(r.silent()) > 0 {
+		return nil
+	}
+	ids := distinct(slices.Clone(r.roll.Identities))
+	disks := make([]multiraft.PeerDisk, len(ids))
+	for i, id := range ids {
+		disks[i] = multiraft.PeerDisk(id)
+	}
+	open := unfenced(fresh, len(r.lost), ids, refusals(ctx, r.Peers, callForesee, r.roll.Answering(), disks))
+	if open == "" {
+		return nil
+	}
+	return fmt.Errorf("%w: too few nodes are left to fence %s. If those machines still run, as behind a cut, they "+
+		"would go on acknowledging writes, which are then lost. Nothing was changed: switch them off, "+
+		"and add --lost-are-off", outcome.ErrRefused, open)
+}
 
 // Unfenced warns of those among some lost nodes that have been given up, and are not shown to be fenced.
 // It is empty if there are none.
@@ -24,30 +50,36 @@ func (op *Operator) Unfenced(ctx context.Context, lost []string) string {
 	disks := slices.DeleteFunc(slices.Clone(v.Disowned), func(id topology.Identity) bool {
 		return !slices.Contains(lost, id.Node)
 	})
-	refusals := op.refusals(ctx, slices.DeleteFunc(topology.Names(v.Members()), v.GivenUp), disks)
-	open := slices.DeleteFunc(slices.Sorted(slices.Values(lost)), func(node string) bool {
-		fenced := false
-		for i, id := range disks {
-			// No node has the list of a disk that it has not heard since this release, or at all.
-			known := slices.ContainsFunc(refusals[i], func(r multiraft.Refusal) bool { return r.Keepers != nil })
-			if id.Node == node && known {
-				if fenced = multiraft.Fenced(refusals[i], len(lost)); !fenced {
-					break
-				}
-			}
-		}
-		return fenced || !v.GivenUp(node)
-	})
-	if len(open) == 0 {
+	left := slices.DeleteFunc(topology.Names(v.Members()), v.GivenUp)
+	givenUp := slices.DeleteFunc(slices.Clone(lost), func(node string) bool { return !v.GivenUp(node) })
+	open := unfenced(givenUp, len(lost), disks, refusals(ctx, op.Peers, callFence, left, disks))
+	if open == "" {
 		return ""
 	}
 	return fmt.Sprintf("Could not fence %s: too few nodes are left to refuse them. Keep those machines "+
 		"switched off. If they run where they reach no other node of their cell, they can serve old data, and "+
-		"acknowledge writes which are then set aside.", strings.Join(open, ", "))
+		"acknowledge writes which are then set aside.", open)
 }
 
-// refusals returns, for each of some disks that have been given up, the word of those nodes that answer.
-func (op *Operator) refusals(ctx context.Context, nodes []string, disks []topology.Identity) [][]multiraft.Refusal {
+// unfenced names those of some nodes whose disks the refusals do not fence, if so many are lost at once.
+func unfenced(nodes []string, lost int, disks []topology.Identity, refusals [][]multiraft.Refusal) string {
+	return strings.Join(slices.DeleteFunc(slices.Sorted(slices.Values(nodes)), func(node string) (fenced bool) {
+		for i, id := range disks {
+			// No node has the list of a disk that it has not heard since there are keepers, or at all.
+			known := slices.ContainsFunc(refusals[i], func(r multiraft.Refusal) bool { return r.Keepers != nil })
+			if id.Node == node && known {
+				if fenced = multiraft.Fenced(refusals[i], lost); !fenced {
+					break
+				}
+			}
+		}
+		return fenced
+	}), ", ")
+}
+
+// refusals returns, for each of some disks, the word of those nodes that answer a call.
+func refusals[Disk any](ctx context.Context, peers *rpc.Peers, call rpc.Method[[]Disk, []multiraft.Refusal],
+	nodes []string, disks []Disk) [][]multiraft.Refusal {
 	all := make([][]multiraft.Refusal, len(disks))
 	if len(disks) == 0 {
 		return all
@@ -56,7 +88,7 @@ func (op *Operator) refusals(ctx context.Context, nodes []string, disks []topolo
 	defer cancel()
 	var mu sync.Mutex
 	work.Each(nodes, 64, func(_ int, node string) {
-		refusals, _ := callFence.Call(ctx, op.Peers, node, disks) // one that is silent refuses nothing
+		refusals, _ := call.Call(ctx, peers, node, disks) // one that is silent refuses nothing
 		mu.Lock()
 		defer mu.Unlock()
 		for i, r := range refusals {

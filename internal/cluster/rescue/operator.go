@@ -20,13 +20,14 @@ import (
 )
 
 const (
-	callFence   rpc.Method[[]topology.Identity, []multiraft.Refusal] = "fence"
-	callConfirm rpc.Method[rpc.None, rpc.None]                       = "confirm-disk"
-	callRetire  rpc.Method[uint64, rpc.None]                         = "retire"
-	callGather  rpc.Method[gathering, []source]                      = "gather"
-	callFound   rpc.Method[founding, successor]                      = "found-successor"
-	callRoot    rpc.Method[rootChange, rpc.None]                     = "change-root"
-	callSettle  rpc.Method[successor, rpc.None]                      = "settle-successor"
+	callFence   rpc.Method[[]topology.Identity, []multiraft.Refusal]  = "fence"
+	callForesee rpc.Method[[]multiraft.PeerDisk, []multiraft.Refusal] = "foresee-fence"
+	callConfirm rpc.Method[confirmation, rpc.None]                    = "confirm-disk"
+	callRetire  rpc.Method[uint64, rpc.None]                          = "retire"
+	callGather  rpc.Method[gathering, []source]                       = "gather"
+	callFound   rpc.Method[founding, successor]                       = "found-successor"
+	callRoot    rpc.Method[rootChange, rpc.None]                      = "change-root"
+	callSettle  rpc.Method[successor, rpc.None]                       = "settle-successor"
 )
 
 // Parts are the others that an Operator works through.
@@ -67,12 +68,13 @@ func New(p Parts) *Operator {
 // Serve answers other nodes from now on.
 func (op *Operator) Serve() {
 	callFence.Handle(op.Peers, op.fenceHere)
+	callForesee.Handle(op.Peers, op.Host.WouldRefuse)
 	callRetire.Handle(op.Peers, op.retireHere)
 	callGather.Handle(op.Peers, op.gatherHere)
 	callFound.Handle(op.Peers, op.foundHere)
 	callRoot.Handle(op.Peers, op.changeRootHere)
 	callSettle.Handle(op.Peers, op.settleHere)
-	callConfirm.Handle(op.Peers, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
-		return rpc.None{}, op.confirmHere(ctx)
+	callConfirm.Handle(op.Peers, func(ctx context.Context, q confirmation) (rpc.None, error) {
+		return rpc.None{}, op.confirmHere(ctx, q)
 	})
 }

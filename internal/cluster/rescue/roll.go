@@ -42,7 +42,9 @@ func beginRescue(ctx context.Context, op *Operator, lost []string, options ...Op
 	if op.archive != nil && !slices.Contains(options, WithoutBackup) {
 		r.savedOf = op.archive.Consult()
 	}
-	r.roll, err = takeRoll(ctx, op, lost)
+	if r.roll, err = takeRoll(ctx, op, lost); err == nil && !slices.Contains(options, LostAreOff) {
+		err = r.requireFence(ctx)
+	}
 	return r, err
 }
 

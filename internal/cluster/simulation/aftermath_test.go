@@ -229,7 +229,7 @@ func TestNoRescueRevivesADeletedDatabaseWhileItsSuccessorIsAway(t *testing.T) {
 		p := n.rescueDirectory()
 		w.kill(n.other)
 		time.Sleep(5 * time.Second)
-		if _, err := p.node.Rescue(p.ctx, acme, "", n.lost); err == nil ||
+		if _, err := p.node.Rescue(p.ctx, acme, "", n.lost, lostAreOff); err == nil ||
 			!strings.Contains(err.Error(), "--lost "+n.other.name) {
 			t.Errorf("the rescue says: %v", err)
 		}

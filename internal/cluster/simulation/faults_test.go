@@ -291,7 +291,7 @@ func (w *world) rescueAll(lost []string) error { return w.rescueAllVia(w.any(), 
 
 func (w *world) rescueAllVia(p *process, lost []string) error {
 	for after := ""; ; {
-		page, err := p.node.RescueAll(p.ctx, after, lost)
+		page, err := p.node.RescueAll(p.ctx, after, lost, lostAreOff)
 		if err != nil {
 			return err
 		}
@@ -352,7 +352,7 @@ func TestEveryNodeKnowsOfARebuiltShardWhenItsRescueAnswers(t *testing.T) {
 		w.kill(w.machines[2:]...)
 		time.Sleep(time.Second)
 		for _, name := range []string{"_root", "_shard-0"} {
-			if _, err := via.node.Rescue(via.ctx, cluster.Ref{Name: name}, "", lost); err != nil {
+			if _, err := via.node.Rescue(via.ctx, cluster.Ref{Name: name}, "", lost, lostAreOff); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -50,7 +50,7 @@ func TestARescueKeepsTheLaterOfTwoDatabasesOfOneName(t *testing.T) {
 			w.killNamed(lost)
 			w.start(stale)
 			time.Sleep(time.Second)
-			_, err := p.node.RescueAll(p.ctx, "", lost)
+			_, err := p.node.RescueAll(p.ctx, "", lost, lostAreOff)
 			must(t, err)
 			time.Sleep(wait)
 			w.eventually("everything is rescued", func() error { return w.rescueAll(lost) })
@@ -102,7 +102,7 @@ func TestARescuedDirectoryDeniesNoDatabase(t *testing.T) {
 		p := w.running(left[0])
 		p.router.ForgetWhere(func(string) bool { return true })
 		w.eventually("the directory is rescued", func() error {
-			page, err := p.node.RescueAll(p.ctx, "", lost) // the first page has the system's databases
+			page, err := p.node.RescueAll(p.ctx, "", lost, lostAreOff) // the first page has the system's databases
 			for _, db := range page.Databases {
 				if db.Error != "" {
 					return fmt.Errorf("%+v", db)
@@ -184,7 +184,7 @@ func TestARememberedDeletionRevokesNoTokenOfTheNextDatabase(t *testing.T) {
 		w.start(stale)
 		time.Sleep(time.Second)
 		for _, page := range []string{"", "-"} { // ahead of the janitors
-			_, err := p.node.RescueAll(p.ctx, page, lost)
+			_, err := p.node.RescueAll(p.ctx, page, lost, lostAreOff)
 			must(t, err)
 		}
 		time.Sleep(time.Minute)
@@ -215,7 +215,7 @@ func TestASurvivingTombstoneRevokesNoTokenOfTheNextDatabase(t *testing.T) {
 		w.killNamed(lost)
 		w.start(stale)
 		time.Sleep(time.Second)
-		_, err := p.node.RescueAll(p.ctx, "", lost)
+		_, err := p.node.RescueAll(p.ctx, "", lost, lostAreOff)
 		must(t, err)
 		p.node.Describe(p.ctx, "acme") // it comes upon the tombstone, ahead of the janitors
 		time.Sleep(time.Minute)

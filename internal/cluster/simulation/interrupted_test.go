@@ -236,7 +236,7 @@ func TestNoShardIsRebuiltWithoutANodeThatFallsSilent(t *testing.T) {
 		simulate(t, 1, 9, func(w *world) {
 			n := w.loseNamesakes(true, func(*process) {})
 			p, calls := w.running(n.stale), 0
-			if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: topology.RootName}, "", n.lost); err != nil &&
+			if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: topology.RootName}, "", n.lost, lostAreOff); err != nil &&
 				!strings.Contains(err.Error(), "needs no rescue") {
 				t.Fatal(err)
 			}
@@ -249,7 +249,7 @@ func TestNoShardIsRebuiltWithoutANodeThatFallsSilent(t *testing.T) {
 					return false
 				}
 			})
-			p.node.RescueAll(p.ctx, "", n.lost)
+			p.node.RescueAll(p.ctx, "", n.lost, lostAreOff)
 			n.requireLive()
 		})
 	}

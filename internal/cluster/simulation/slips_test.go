@@ -355,7 +355,7 @@ func (p *process) rescueAll(lost, names []string) {
 	p.w.t.Helper()
 	p.w.eventually("everything is rescued", func() error {
 		for after := ""; ; {
-			page, err := p.node.RescueAll(p.ctx, after, lost)
+			page, err := p.node.RescueAll(p.ctx, after, lost, lostAreOff)
 			for _, db := range page.Databases {
 				if db.Error != "" && topology.IsSystem(db.Name) { // a tenant may have no replica left
 					return fmt.Errorf("%+v", db)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -19,7 +20,7 @@ import (
 func (w *world) rescueDirectory(via *machine, lost []string) *process {
 	w.t.Helper()
 	p := w.running(via)
-	if page, err := p.node.RescueAll(p.ctx, "", lost); err != nil || page.Next == "" {
+	if page, err := p.node.RescueAll(p.ctx, "", lost, lostAreOff); err != nil || page.Next == "" {
 		w.t.Fatalf("%+v: %v", page, err)
 	}
 	return p
@@ -292,6 +293,37 @@ func TestNoCreationSucceedsThatARebuiltShardLacks(t *testing.T) {
 			t.Error(fmt.Errorf("the creation says %v, and then: %w", err, missing))
 		}
 	})
+}
+
+// lostAreOff is true of every node that these tests name as lost.
+const lostAreOff = rescue.LostAreOff
+
+func TestARescueThatCannotFenceChangesNothing(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{2, 3} {
+		simulate(t, 1, 5, func(w *world) {
+			w.fill(20)
+			w.settle()
+			p, lost := w.running(w.machines[0]), w.killAllBut(w.machines[:5-count])
+			time.Sleep(5 * time.Second)
+			_, err := p.node.RescueAll(p.ctx, "", lost)
+			if count == 2 {
+				must(t, err)
+				return
+			}
+			_, one := p.node.Rescue(p.ctx, cluster.Ref{Name: "_root"}, "", lost)
+			for _, err := range []error{err, one, p.node.Remove(p.ctx, lost[0], lost)} {
+				if !errors.Is(err, cluster.ErrRefused) || !strings.Contains(err.Error(), "--lost-are-off") {
+					t.Errorf("with three of five lost, it says %v", err)
+				}
+			}
+			w.locked(func() {
+				if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.retired }) {
+					t.Error("a disk was given up")
+				}
+			})
+		})
+	}
 }
 
 func TestARescueSaysWhomItCouldNotFence(t *testing.T) {

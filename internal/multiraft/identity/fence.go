@@ -119,6 +119,27 @@ func (s *Self) Disown(own string, p *Peer, incarnation uint64) Refusal {
 		p.record.Disown(incarnation)
 		s.giveUp()
 	}
+	return s.refusal(own, p, incarnation)
+}
+
+// WouldRefuse foresees the refusals of some disks that are given up together, and changes nothing.
+func (s *Self) WouldRefuse(own string, lost []Disk) []Refusal {
+	stays := func(k keeper) bool { return !slices.Contains(lost, Disk{Node: k.name, Incarnation: k.incarnation}) }
+	tooFew := func(l list) bool {
+		return l.count(func(k keeper) bool { return stays(k) && s.keepers.serves(l, k) }) < width(len(l))
+	}
+	unkept := !s.Admitted() || tooFew(s.keepers.list) || tooFew(s.keepers.before)
+	all := make([]Refusal, len(lost))
+	for i, disk := range lost {
+		if p := s.byName[disk.Node]; p != nil {
+			all[i] = s.refusal(own, p, disk.Incarnation)
+			all[i].Unkept = all[i].Unkept || unkept
+		}
+	}
+	return all
+}
+
+func (s *Self) refusal(own string, p *Peer, incarnation uint64) Refusal {
 	r := Refusal{
 		By:       []Disk{{Node: own, Incarnation: s.Incarnation()}},
 		Position: p.record.Of(incarnation).Position, Keepers: p.declared[incarnation].Keepers,

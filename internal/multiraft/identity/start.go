@@ -33,8 +33,8 @@ type start struct {
 	// strict says that no keeper may be silent. So does unlisted, which is said of a log that had no list
 	// when it was opened: any one peer may alone know of its promises.
 	strict, unlisted bool
-	// unvouched says that the directory is a copy, and that no peer which knew the original has answered.
-	unvouched bool
+	// copied says that the directory is a copy, and unvouched that no peer which knew the original has answered.
+	copied, unvouched bool
 	// confirmed is an operator's word that the disk is the node's latest.
 	confirmed bool
 	pledge    pledge
@@ -149,7 +149,10 @@ func (s *Self) BeStrict() { s.start.strict = true }
 
 // Distrust reports that the directory is a copy. That makes this start strict, and if the node has no
 // peer to ask, it waits for an operator.
-func (s *Self) Distrust() { s.start.strict, s.start.unvouched = true, true }
+func (s *Self) Distrust() { s.start.strict, s.start.copied, s.start.unvouched = true, true, true }
+
+// Distrusted reports whether the directory is a copy that has yet to be admitted.
+func (s *Self) Distrusted() bool { return s.start.copied && s.start.state < admitted }
 
 // Confirm is an operator's word that this disk is the node's latest. It ends a start's wait. A node that has
 // only just started goes on asking for the usual time.
