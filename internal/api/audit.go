@@ -65,6 +65,7 @@ type wishes struct {
 	Only            []string    `json:"only,omitempty"`
 	Node            string      `json:"node,omitempty"`
 	Lost            []string    `json:"lost,omitempty"`
+	LostAreOff      bool        `json:"lost_are_off,omitempty"`
 	WithoutBackup   bool        `json:"without_backup,omitempty"`
 	URL             string      `json:"url,omitempty"`
 	Keep            string      `json:"keep,omitempty"`

@@ -65,7 +65,7 @@ func TestHistoryOutlivesARescue(t *testing.T) {
 	harness.Kill(s.Nodes[1:]...)
 	s.awaitState("unknown")
 	s.Eventually("all is rescued", func() error {
-		if code, out := s.try("db rescue --all --lost n2,n3 --accept-data-loss"); code != 0 {
+		if code, out := s.try("db rescue --all --lost-are-off --lost n2,n3 --accept-data-loss"); code != 0 {
 			return &harness.Error{Message: out}
 		}
 		return nil

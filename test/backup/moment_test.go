@@ -73,7 +73,7 @@ func TestARecoveryToBeforeARescueRevivesNoToken(t *testing.T) {
 	for _, n := range s.Nodes[1:] {
 		n.Wipe()
 	}
-	s.want(0, "", "db rescue --all --accept-data-loss --lost", s.Nodes[1].Name+","+s.Nodes[2].Name)
+	s.want(0, "", "db rescue --all --lost-are-off --accept-data-loss --lost", s.Nodes[1].Name+","+s.Nodes[2].Name)
 	s.want(0, "", "db revoke acme")
 	renewed := s.token("acme")
 	s.awaitSaved()
@@ -100,7 +100,7 @@ func TestWritesThatOnlyARescueHasKeptAreNotPassedOver(t *testing.T) {
 	s.Nodes[0].Start()
 	s.bucket.Set(storetest.None)
 	s.Eventually("both are rescued", func() error {
-		if code, out := s.try("db rescue --all --accept-data-loss --lost", s.Nodes[1].Name+","+s.Nodes[2].Name); code != 0 {
+		if code, out := s.try("db rescue --all --lost-are-off --accept-data-loss --lost", s.Nodes[1].Name+","+s.Nodes[2].Name); code != 0 {
 			return &harness.Error{Message: out}
 		}
 		return nil

@@ -12,7 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
-const rescueAll = "db rescue --all --lost n2,n3 --accept-data-loss"
+const rescueAll = "db rescue --all --lost-are-off --lost n2,n3 --accept-data-loss"
 
 // leaveBehind makes changes that the backup gets and the first node misses, and then leaves only that node.
 func (s *site) leaveBehind(change func()) {

@@ -142,7 +142,8 @@ func TestARescueBesideALiveMajority(t *testing.T) {
 	f.expect(rescue(majority[0], name, majority[0], majority[1]), http.StatusConflict, "n2 answers")
 
 	// The operator is wrong, and insists. What the majority takes from now on must not be deleted.
-	f.must(f.command(alone, "db rescue --all --lost n1,n2 --accept-data-loss", 0, "Rescued 2 of 2",
+	f.must(f.command(alone, "db rescue --all --lost n1,n2 --accept-data-loss", 1, "--lost-are-off"))
+	f.must(f.command(alone, "db rescue --all --lost n1,n2 --lost-are-off --accept-data-loss", 0, "Rescued 2 of 2",
 		"Could not fence n1, n2"))
 	f.Eventually("the majority takes a write", func() error {
 		_, err := majority[0].Exec(name, "INSERT OR REPLACE INTO rows VALUES (-1, 'only there')")

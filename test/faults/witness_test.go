@@ -68,11 +68,11 @@ func (b *notebook) awaitWait(n, other *harness.Node, words string) {
 	})
 }
 
-func (b *notebook) confirm(n, via *harness.Node) { confirm(b.t, n, via) }
+func (b *notebook) confirm(n, via *harness.Node, flags ...string) { confirm(b.t, n, via, flags...) }
 
-func confirm(t *testing.T, n, via *harness.Node) {
+func confirm(t *testing.T, n, via *harness.Node, flags ...string) {
 	t.Helper()
-	cmd := via.Command(t, "node", "confirm", n.Name)
+	cmd := via.Command(t, append([]string{"node", "confirm", n.Name}, flags...)...)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
@@ -159,8 +159,14 @@ func TestOperatorEndsAWaitForAWitness(t *testing.T) {
 	waiting.Start()
 	other.Start()
 	b.awaitWait(waiting, other, "flotilla node confirm "+waiting.Name)
+	for _, via := range []*harness.Node{waiting, other} {
+		out, err := via.Command(t, "node", "confirm", waiting.Name).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "--accept-data-loss") {
+			t.Fatalf("a copy is confirmed through %s like any disk: %s", via.Name, out)
+		}
+	}
 	b.Eventually("it is read", func() error {
-		b.confirm(waiting, other)
+		b.confirm(waiting, other, "--accept-data-loss")
 		b.confirm(other, other)
 		return b.read(waiting)
 	})
@@ -181,7 +187,7 @@ func TestLoneCopyIsRefused(t *testing.T) {
 	n.Restore(old)
 	n.Start()
 	b.awaitWait(n, n, "is a copy, and no peer knows")
-	b.confirm(n, n)
+	b.confirm(n, n, "--accept-data-loss")
 	b.rows--
 	b.write(n)
 	n.Stop()

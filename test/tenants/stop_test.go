@@ -122,7 +122,7 @@ func TestARescueKeepsASuspension(t *testing.T) {
 	command(t, c, n, new(any), "db", "suspend", "acme", "--writes-only")
 	c.Eventually("all replicas have it", func() error { return n.Verify("acme") })
 	harness.Kill(c.Nodes[1:]...)
-	command(t, c, n, new(any), "db", "rescue", "--all", "--lost", "n2,n3", "--accept-data-loss")
+	command(t, c, n, new(any), "db", "rescue", "--all", "--lost", "n2,n3", "--lost-are-off", "--accept-data-loss")
 	exec(c, n.Client, "acme", "SELECT 1")
 	expectSuspended(t, c, n.Client, "CREATE TABLE t(a)")
 }
