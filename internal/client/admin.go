@@ -317,7 +317,7 @@ func (c *Client) Purge(ctx context.Context, node, id string, last bool) error {
 	if last {
 		path += "?last=true"
 	}
-	return c.call(ctx, http.MethodDelete, path, nil, nil)
+	return c.callAs(ctx, exchange{method: http.MethodDelete, path: path, lengthy: true}, nil, nil)
 }
 
 // Nodes lists the cluster's members.

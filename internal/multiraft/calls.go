@@ -9,6 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
 // The calls here are about one group, and most need its leader.
@@ -86,6 +87,18 @@ func (e *Engine) PinAt(id uint64, at Commit) (*pages.Snapshot, error) {
 	}
 	return g.file.PinForQuery(), nil
 }
+
+// Scrub is [files.File.Scrub] for a group's replica. It wakes no group, and needs no room.
+func (e *Engine) Scrub(id uint64, offset int64, done func(next int64, _ error)) {
+	if g, err := e.find(id); err != nil || !e.serving() {
+		done(offset, ErrNoGroup)
+	} else {
+		g.file.Scrub(offset, done)
+	}
+}
+
+// ScrubEnd is [files.ScrubEnd].
+const ScrubEnd = files.ScrubEnd
 
 // Mark commits an entry at which every replica hashes its file, and returns its index.
 func (e *Engine) Mark(id uint64, done func(uint64, error)) {

@@ -19,11 +19,7 @@ func TestRescueSendsADatabaseWithNoSoundReplicaToSalvage(t *testing.T) {
 		n.Stop()
 	}
 	for _, n := range f.Nodes {
-		file, err := os.OpenFile(n.Replicas()[name][0], os.O_WRONLY, 0)
-		f.must(err)
-		_, err = file.WriteAt([]byte("rot"), 200)
-		f.must(err)
-		f.must(file.Close())
+		f.rot(n, name)
 		n.Start()
 	}
 	// No client asks for the database: the nodes find the rot by themselves.
@@ -69,5 +65,35 @@ func TestTheOnlyReplicaWithTheLastWritesIsNeitherRemovedNorPurged(t *testing.T) 
 	f.awaitSetAside(name, whole)
 	f.Eventually("its copy is kept", func() error {
 		return f.command(via, "set-aside purge --yes "+name, 3, "may be the last copy")
+	})
+}
+
+func (f *fleet) rot(n *harness.Node, name string) {
+	file, err := os.OpenFile(n.Replicas()[name][0], os.O_WRONLY, 0)
+	f.must(err)
+	_, err = file.WriteAt([]byte("rot"), 200)
+	f.must(cmp.Or(err, file.Close()))
+}
+
+// No read has met the rot, so the other two replicas take themselves for sound.
+func TestTheOnlySoundReplicaIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 4}, 1)
+	name := f.databases[0]
+	f.audit()
+	home := f.homes()[name]
+	via := f.Others(home...)[0]
+	for _, n := range home[1:] { // which leaves its file plain
+		n.Stop()
+		n.Start()
+		f.Eventually("all is well", func() error { return f.command(via, "status", 0) })
+	}
+	home[0].Kill()
+	f.awaitDown(via, home[0])
+	for _, n := range home[1:] {
+		f.rot(n, name)
+	}
+	f.Eventually("its removal is refused", func() error {
+		return f.command(via, "node remove "+home[0].Name, 1, "--lost "+home[0].Name)
 	})
 }

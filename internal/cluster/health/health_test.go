@@ -127,6 +127,7 @@ func TestVerdicts(t *testing.T) {
 		{"backup_unknown", AtRisk, Facts{Backup: Backup{State: "unknown"}}},
 		{"backup_behind", AtRisk, Facts{Backup: Backup{State: "behind"}}},
 		{"no_room_for_repair", Healthy, node(Node{Shortfall: 1})},
+		{"writes_left_behind", AtRisk, node(Node{Contradicted: 1})},
 		{"forked", Healthy, node(Node{Forked: 1})},
 		{"set_aside", Healthy, node(Node{SetAside: 1})},
 		{"damage_found", Healthy, node(Node{DamageFound: 1})},

@@ -24,6 +24,7 @@ const (
 
 	callFound    rpc.Method[Founding, rpc.None]       = "found"
 	callStatus   rpc.Method[uint64, multiraft.Status] = "status"
+	callScrub    rpc.Method[uint64, rpc.None]         = "scrub"
 	callHoldings rpc.Method[Selection, holdings]      = "holdings"
 )
 
@@ -63,6 +64,7 @@ func (g *Groups) Serve(born func(group uint64)) {
 	g.born = born
 	callFound.HandleFile(g.Peers, g.foundReplica)
 	CallPublish.Handle(g.Peers, onGroup(g.Host.Publish))
+	callScrub.Handle(g.Peers, onGroup(g.Host.Scrub))
 	CallAbandon.Handle(g.Peers, onGroup(g.abandonHere))
 	callConfirm.Handle(g.Peers, g.Host.Confirm)
 	callCutoff.Handle(g.Peers, g.raiseCutoffHere)

@@ -77,14 +77,14 @@ func (r *rescue) release(ctx context.Context, leaver status.Node) error {
 }
 
 // needing returns the tenants for which a node's return may be the only way back to a majority.
-// If there are none, it waits for the replicas that stay to be level, and refuses if they are not.
-func (r *rescue) needing(ctx context.Context, node string) ([]target, error) {
+// If there are none, it waits for the replicas that stay to be level, and refuses if they are not, or none is sound.
+func (r *rescue) needing(reading context.Context, node string) ([]target, error) {
 	// Only the directory knows of a database whose nodes are all silent.
 	if err := r.requireSystems(r.roll.Selection.Groups...); err != nil {
 		return nil, fmt.Errorf("%w; until then there is no telling which databases have no "+
 			"majority without %s", err, node)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 6*env.Patience)
+	ctx, cancel := context.WithTimeout(reading, 6*env.Patience)
 	defer cancel()
 	groups, err := r.groupsOn(ctx, node)
 	if err != nil {
@@ -131,8 +131,33 @@ func (r *rescue) needing(ctx context.Context, node string) ([]target, error) {
 				"is gone for good, name it with --lost %[4]s",
 				outcome.ErrRefused, len(names), slices.Min(names), node)
 		}
+		if ctx.Err() == nil {
+			return nil, r.requireSound(reading, live, node)
+		}
 	}
 	return needy, systemsql.Harmless(ctx.Err())
+}
+
+// requireSound refuses unless each of some groups has a file that reads as sound, on another node than one.
+func (r *rescue) requireSound(ctx context.Context, groups []uint64, node string) error {
+	const readsAtOnce = 8
+	inv := r.groups.Inventory(r.members.View(), remote.Selection{Groups: groups})
+	inv.Ask(ctx, r.roll.Answering())
+	if silent := inv.Silent(r.roll.Answering()); len(silent) > 0 {
+		return fmt.Errorf("%w: %s has fallen silent; try again", outcome.ErrNotApplied, silent[0])
+	}
+	names := make([]string, len(groups))
+	work.Each(groups, readsAtOnce, func(i int, group uint64) {
+		if s := inv.Standing(group, nil); s.Config != nil && s.Tombstone() == nil && !r.groups.ReadSound(ctx, &s, 1) {
+			names[i] = s.Config.Name
+		}
+	})
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == "" }); len(names) > 0 {
+		return fmt.Errorf("%w: %d databases, such as %q, have no file that could be read and found sound "+
+			"without %s; start it, or if it is gone for good, name it with --lost %[4]s",
+			outcome.ErrRefused, len(names), slices.Min(names), node)
+	}
+	return nil
 }
 
 // groupsOn returns the tenants that have a replica on a node, by the word of the directory or of

@@ -125,8 +125,6 @@ func (sa *Copies) Purge(ctx context.Context, node, id string, last bool) error {
 	if sa.members.View().Node(node) == nil {
 		return fmt.Errorf("node %q %w", node, outcome.ErrNotFound)
 	}
-	ctx, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
 	switch name, err := callPurge.Call(ctx, sa.Peers, node, purging{id, last}); {
 	case errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrNotApplied):
 		return err
@@ -166,13 +164,13 @@ func (sa *Copies) purgeHere(ctx context.Context, q purging) (name *string, _ err
 	return nil, sa.Host.Err()
 }
 
-// checkNotLast refuses unless a copy's database is in service, or was deleted. Whatever set this
+// checkNotLast refuses unless a copy's database is in service with sound files, or was deleted. Whatever set this
 // copy aside may have done the same to all the others.
-func (sa *Copies) checkNotLast(ctx context.Context, a multiraft.SetAsideCopy) error {
+func (sa *Copies) checkNotLast(reading context.Context, a multiraft.SetAsideCopy) error {
 	if err := sa.members.Check(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, env.Patience/2)
+	ctx, cancel := context.WithTimeout(reading, env.Patience/2)
 	defer cancel()
 	r, err := sa.inPlaceOf(ctx, a)
 	if err != nil || r == nil {
@@ -180,13 +178,18 @@ func (sa *Copies) checkNotLast(ctx context.Context, a multiraft.SetAsideCopy) er
 	}
 	inv := sa.groups.Inventory(sa.members.View(), remote.Selection{Groups: []uint64{r.Group}})
 	inv.Follow(ctx, r.Nodes)
-	if s := inv.Standing(r.Group, r.Nodes); !s.Serviceable() || sa.groups.Stuck(ctx, r.Group, &s) {
+	s, least := inv.Standing(r.Group, r.Nodes), min(2, len(sa.members.View().Nodes))
+	if !s.Serviceable() || sa.groups.Stuck(ctx, r.Group, &s) {
 		return fmt.Errorf("%w: its database is neither in service nor deleted, so this may be the "+
 			"last copy", outcome.ErrRefused)
 	}
-	if len(inv.Lagging(ctx, []uint64{r.Group}, min(2, len(sa.members.View().Nodes)))) > 0 {
+	if len(inv.Lagging(ctx, []uint64{r.Group}, least)) > 0 {
 		return fmt.Errorf("%w: only one replica in service has its database's last writes, so this "+
 			"may be the last copy that is sound; try again later", outcome.ErrRefused)
+	}
+	if !sa.groups.ReadSound(reading, &s, least) {
+		return fmt.Errorf("%w: too few of its database's files in service could be read and found sound, so this "+
+			"may be the last copy that is; see 'flotilla status'", outcome.ErrRefused)
 	}
 	return nil
 }

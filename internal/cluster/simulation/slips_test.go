@@ -251,7 +251,11 @@ func TestNoCopyIsPurgedWhileOnlyOneOtherIsSound(t *testing.T) {
 		if p.node.Purge(p.ctx, followers[1].name, id, false) == nil {
 			w.t.Fatal("a copy was purged beside one sound replica and one damaged")
 		}
-		w.locked(func() { followers[0].replicas[g.id].damaged = false })
+		w.locked(func() { followers[0].replicas[g.id].damaged, followers[0].replicas[g.id].rotten = false, true })
+		if p.node.Purge(p.ctx, followers[1].name, id, false) == nil {
+			w.t.Fatal("a copy was purged beside rot that no read had met")
+		}
+		w.locked(func() { followers[0].replicas[g.id].rotten = false })
 		if err := p.node.Purge(p.ctx, followers[1].name, id, false); err != nil {
 			w.t.Errorf("once that one has been repaired: %v", err)
 		}

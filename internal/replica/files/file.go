@@ -421,7 +421,10 @@ func (f *File) recovered() bool { return f.state == recovering && f.fed >= f.rec
 func (f *File) probed() bool { return f.state == probing && f.fed >= f.recoverTo }
 
 // run runs a job on the file. done is called only if it succeeded and the file is still in use.
-func (f *File) run(kind job, work func() error, done func()) {
+func (f *File) run(kind job, work func() error, done func()) { f.runThen(kind, work, done, nil) }
+
+// runThen is run, and calls last however the job ends, unless that is nil.
+func (f *File) runThen(kind job, work func() error, done func(), last func(error)) {
 	s, g := f.s, f.generation
 	g.job = kind
 	g.users++
@@ -432,6 +435,9 @@ func (f *File) run(kind job, work func() error, done func()) {
 	s.jobs[kind]++
 	s.loop.Go(work, func(err error) {
 		defer f.owner.Contain()
+		if last != nil {
+			defer last(err)
+		}
 		timed(err)
 		s.jobs[kind]--
 		g.job, s.changed = noJob, true

@@ -89,6 +89,33 @@ func (f *File) scrubFrom(offset int64) func() (read int64, last bool, _ error) {
 	return func() (int64, bool, error) { return pool.Scrub(dir, name, at, offset) }
 }
 
+// ScrubEnd is the offset that follows a file's last part.
+const ScrubEnd = -1
+
+var errNotInUse = errors.New("the file is not in use")
+
+// Scrub checks the part of the file at an offset ahead of its turn, and tells where the next begins. That is
+// the same offset if the file is busy.
+func (f *File) Scrub(offset int64, done func(next int64, _ error)) {
+	switch {
+	case f.Unusable() || f.unpublished || f.owner.Role() == Ended:
+		done(offset, errNotInUse)
+	case f.state != sound || !f.running() || f.users > 0:
+		done(offset, nil)
+	case f.version.Size == 0:
+		done(ScrubEnd, nil)
+	default:
+		step := f.scrubFrom(offset)
+		f.runThen(scrubJob, func() error {
+			read, last, err := step()
+			if offset += read; last {
+				offset = ScrubEnd
+			}
+			return err
+		}, func() {}, func(err error) { done(offset, err) })
+	}
+}
+
 // scrub checks the next part.
 func (sc *scrubber) scrub(f *File) {
 	offset, step := sc.offset, f.scrubFrom(sc.offset)
