@@ -99,8 +99,9 @@ func setAsidePurge(r *remote) *cobra.Command {
 writes that exist nowhere else, so look at them with 'flotilla salvage' first.
 No replica in service is touched.
 
-A copy whose database is neither in service nor deleted, or has its last writes on only one
-replica of three, may be its last. It is kept, and the command exits 3, unless you add --last-copies.`,
+A copy whose database is neither in service nor deleted, or has its last writes in only one
+sound file of three, may be its last. Those files are read first, to find out. Such a copy
+is kept, and the command exits 3, unless you add --last-copies.`,
 		Example: "  flotilla set-aside purge acme --yes\n  flotilla set-aside purge --all --node n2",
 		RunE: r.run(func(ctx context.Context, names []string) error {
 			if all == (len(names) > 0) {

@@ -125,7 +125,7 @@ boot must echo anyway. A disk fails a mark if it has seen the confirmed one beyo
 - The failing disk sets aside all its replicas, not only those that forked. If most of a cell fails a mark, databases need a rescue. Nothing is destroyed.
 - At first those copies were purged as soon as their groups had replaced them. A test found that.
 
-The comparison of committed entries in `fork.go` stays, for restores beyond the budget. Without leaps it misses two histories that happen to use the same terms.
+The comparison of committed entries in `fork.go` stays, for restores beyond the budget. Without leaps it missed two histories that happened to use the same terms, so [those are back](../bugs/replicas-differ-unnoticed-after-two-restores.md).
 
 ## Fencing
 
