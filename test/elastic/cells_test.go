@@ -253,7 +253,7 @@ func TestAShardIsRescuedFromBehindItsOwnCellsDatabases(t *testing.T) {
 	f.awaitDown(via, lost...)
 	for _, name := range systems {
 		f.Eventually(name+" is rescued if need be", func() error {
-			err := via.Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost)}, nil)
+			err := via.Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost), "lost_are_off": true}, nil)
 			if name != shard && contains(err, "needs no rescue") {
 				return nil
 			}

@@ -42,7 +42,7 @@ func TestARepeatedCommitThatWasRefusedIsNotRescued(t *testing.T) {
 	f.Heal()
 	f.awaitDown(old, lost...)
 	f.Eventually("it is rescued", func() error {
-		return old.Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost)}, nil)
+		return old.Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost), "lost_are_off": true}, nil)
 	})
 	rows, err := old.Exec(name, "SELECT * FROM rows WHERE rowid = -1")
 	if f.must(err); len(rows[0]) > 0 {

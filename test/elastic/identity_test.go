@@ -199,7 +199,7 @@ func TestLostNodesThatReturnOutOfReachDestroyNothing(t *testing.T) {
 	f.audit()
 	harness.Kill(lost...)
 	f.awaitDown(survivor, lost...)
-	f.must(f.command(survivor, "db rescue --all --lost n1,n2 --accept-data-loss", 0))
+	f.must(f.command(survivor, "db rescue --all --lost n1,n2 --lost-are-off --accept-data-loss", 0))
 	f.insert(survivor, name)
 	f.Isolate(survivor)
 	for _, n := range lost {

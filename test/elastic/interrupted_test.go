@@ -32,7 +32,7 @@ func TestRescuesThatAreKilledLoseNothing(t *testing.T) {
 	rescueAll := func(via *harness.Node) (err error) {
 		var page struct{ Next string }
 		for more := true; more && err == nil; more = page.Next != "" {
-			err = via.Admin("POST", "/v1/rescue", map[string]any{"after": page.Next, "lost": names(lost)}, &page)
+			err = via.Admin("POST", "/v1/rescue", map[string]any{"after": page.Next, "lost": names(lost), "lost_are_off": true}, &page)
 		}
 		return err
 	}
@@ -75,7 +75,7 @@ func TestARescueOnAFullDiskSaysSoAndLosesNothing(t *testing.T) {
 	f.audit()
 	harness.Kill(lost...)
 	f.awaitDown(survivor, lost...)
-	const line = "db rescue --all --accept-data-loss --lost n2,n3"
+	const line = "db rescue --all --accept-data-loss --lost-are-off --lost n2,n3"
 	for _, step := range []struct {
 		free int64
 		says string

@@ -45,7 +45,7 @@ func TestAPairGoesOnOnlyOnceTheOthersAreNamedAsLost(t *testing.T) {
 				return fmt.Errorf("%s does not refuse it", pair[0])
 			})
 			f.awaitDown(pair[0], lost...)
-			f.must(f.command(pair[0], "db rescue --all --accept-data-loss --lost "+strings.Join(names(lost), ","), code))
+			f.must(f.command(pair[0], "db rescue --all --accept-data-loss --lost-are-off --lost "+strings.Join(names(lost), ","), code))
 			for _, name := range left {
 				f.Eventually(name+" takes a write", func() error {
 					_, err := pair[1].Exec(name, "CREATE TABLE IF NOT EXISTS after(x)")

@@ -58,7 +58,7 @@ func names(nodes []*harness.Node) (names []string) {
 }
 
 func rescue(via *harness.Node, name string, from *harness.Node, lost ...*harness.Node) error {
-	body := map[string]any{"node": from.Name, "lost": names(lost)}
+	body := map[string]any{"node": from.Name, "lost": names(lost), "lost_are_off": true}
 	return via.Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", body, nil)
 }
 
@@ -194,7 +194,7 @@ func TestTwoOfFiveThatAreNamedAsLostAnswerNothing(t *testing.T) {
 	f.awaitDown(rest[0], lost...)
 	var outcome struct{ Warning string }
 	f.Eventually("it is rescued", func() error {
-		return rest[0].Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost)}, &outcome)
+		return rest[0].Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost), "lost_are_off": true}, &outcome)
 	})
 	if outcome.Warning != "" {
 		t.Error(outcome.Warning)
@@ -235,7 +235,7 @@ func TestARescueGoesOnFromNodesThatWait(t *testing.T) {
 	for _, n := range left { // a rescue is rightly refused while one of them does not listen yet
 		f.awaitDown(n, lost...)
 	}
-	f.must(f.command(left[0], "db rescue --all --accept-data-loss --lost n1,n2", 0, "Rescued 30 of 30", "starts again"))
+	f.must(f.command(left[0], "db rescue --all --accept-data-loss --lost-are-off --lost n1,n2", 0, "Rescued 30 of 30", "starts again"))
 	f.audit()
 	f.must(f.command(left[1], "db describe --json "+f.databases[0], 0, fmt.Sprint(7<<20)))
 	for _, n := range lost {
@@ -326,7 +326,7 @@ func TestThreeNodesOfFiveAreLostAndReturnTogether(t *testing.T) {
 	harness.Kill(lost...)
 	f.awaitDown(via, lost...)
 	f.must(f.command(via, "db rescue --all --accept-data-loss", 3, "_root: ", "--lost "+list))
-	f.must(f.command(via, "db rescue --all --accept-data-loss --lost "+list, 3,
+	f.must(f.command(via, "db rescue --all --accept-data-loss --lost-are-off --lost "+list, 3,
 		f.databases[0]+": no node has a sound replica", "salvage", "5 of Flotilla's own"))
 
 	var gone []string
@@ -437,7 +437,7 @@ func TestAWholeCellIsDown(t *testing.T) {
 	f.keepOnly(safe)
 	harness.Kill(doomed...)
 	f.awaitDown(via, doomed...)
-	f.must(f.command(via, "db rescue --all --accept-data-loss --lost "+list, 3, "started empty"))
+	f.must(f.command(via, "db rescue --all --accept-data-loss --lost-are-off --lost "+list, 3, "started empty"))
 	f.audit()
 	f.must(f.command(via, "node remove "+doomed[0].Name, 0)) // it has been named as lost
 }

@@ -132,7 +132,7 @@ func TestTheLastCopiesAreNotPurgedOrRemovedByTheWay(t *testing.T) {
 	harness.Kill(lost...)
 	f.awaitDown(via, lost...)
 	f.must(f.command(via,
-		"db rescue --all --accept-data-loss --lost "+strings.Join(names(lost), ","), 3))
+		"db rescue --all --accept-data-loss --lost-are-off --lost "+strings.Join(names(lost), ","), 3))
 	for _, n := range lost {
 		n.Start()
 	}
@@ -191,7 +191,7 @@ func TestAStaleDirectoryHidesAMajority(t *testing.T) {
 	harness.Kill(f.Others(stale)...)
 	stale.Start()
 	f.awaitDown(stale, f.Others(stale)...)
-	line := "db rescue --all --accept-data-loss --lost n1,n2,n3,n4"
+	line := "db rescue --all --accept-data-loss --lost-are-off --lost n1,n2,n3,n4"
 	f.must(f.command(stale, line, 3, "_root: ", "--lost n6,n7", "Rescued 0 of 0"))
 
 	for _, n := range down {

@@ -22,7 +22,7 @@ func TestAMajorityGoesOnOnceItsOnlyKeeperIsGivenUp(t *testing.T) {
 			keeper.Kill()
 			keeper.Wipe()
 			away.Resume()
-			line := "db rescue --all --accept-data-loss --lost " + keeper.Name
+			line := "db rescue --all --accept-data-loss --lost-are-off --lost " + keeper.Name
 			if replaced {
 				keeper.Start()
 				line = "db rescue --all --accept-data-loss"

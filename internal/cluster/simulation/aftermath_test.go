@@ -250,7 +250,7 @@ func TestANodeThatMayHaveAForgottenDatabaseIsRemovedOnlyAsLost(t *testing.T) {
 			!strings.Contains(err.Error(), "--lost "+name) {
 			t.Fatalf("it has the last replica of acme, and its removal says: %v", err)
 		}
-		w.eventually("it is removed", func() error { return p.node.Remove(p.ctx, name, []string{name}) })
+		w.eventually("it is removed", func() error { return p.node.Remove(p.ctx, name, []string{name}, lostAreOff) })
 		w.eventually("there is a list again", func() error {
 			_, err := p.node.List(p.ctx, "", 10)
 			return err

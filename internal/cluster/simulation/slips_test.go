@@ -67,7 +67,7 @@ func (w *world) loseCell() (c lostCell) {
 		names = append(names, m.name)
 	}
 	w.eventually("the directory is rescued", func() error {
-		page, err := p.node.RescueAll(p.ctx, "", names)
+		page, err := p.node.RescueAll(p.ctx, "", names, lostAreOff)
 		if err == nil && len(page.Databases) > 0 {
 			return fmt.Errorf("%+v", page.Databases)
 		}
