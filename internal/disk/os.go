@@ -157,8 +157,22 @@ func (o osFS) Space() (free, total int64, err error) {
 	if err := o.guarded(func() error { return unix.Statfs(o.root, &st) }); err != nil {
 		return 0, 0, &os.PathError{Op: "statfs", Path: o.root, Err: err}
 	}
-	block := blockSize(&st)
-	return int64(st.Bavail * block), int64(st.Blocks * block), nil
+	free, total = spaceIn(&st)
+	return free, total, nil
+}
+
+// Reserve returns how much of a disk is kept from tenants, unless that is set.
+func Reserve(total int64) int64 { return min(total/16, 1<<30) }
+
+// spaceIn counts the inodes too, since blocks are of no use without them. They have a reserve of their own, and
+// as that is used up, the free space falls through [Reserve] in step.
+func spaceIn(st *unix.Statfs_t) (free, total int64) {
+	block := blockSize(st)
+	free, total = int64(st.Bavail*block), int64(st.Blocks*block)
+	if reserved := min(st.Files/16, 4096); st.Ffree < reserved {
+		free = min(free, Reserve(total)/int64(reserved)*int64(st.Ffree))
+	}
+	return free, total
 }
 
 func syncDir(dir string) error {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // Few kernels let a test set a quota, so the calls only say that they have met one.
@@ -19,6 +21,19 @@ func TestAQuotaThatIsUsedUpIsAFullDisk(t *testing.T) {
 			if !errors.Is(err, errno) || errors.Is(err, syscall.ENOSPC) != (errno == syscall.EDQUOT) {
 				t.Errorf("%q is reported as %q", errno, err)
 			}
+		}
+	}
+}
+
+func TestADiskWithoutInodesIsFull(t *testing.T) {
+	const total, blocksFree = 1 << 30, 1 << 29
+	for _, c := range []struct {
+		inodes, left uint64
+		want         int64
+	}{{1 << 16, 1 << 12, blocksFree}, {1 << 16, 1 << 11, Reserve(total) / 2}, {1 << 16, 0, 0}, {0, 0, blocksFree}} {
+		st := unix.Statfs_t{Bsize: 4096, Frsize: 4096, Blocks: total / 4096, Bavail: blocksFree / 4096, Files: c.inodes, Ffree: c.left}
+		if free, _ := spaceIn(&st); free != c.want {
+			t.Errorf("with %d inodes of %d, %d bytes are free, not %d", c.left, c.inodes, free, c.want)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/memory"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -63,6 +64,6 @@ func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Tail = cmp.Or(l.Tail, 64)
 	l.Kept = cmp.Or(l.Kept, min(l.Memory/48, 256<<20), 64<<20)
 	l.Loaded = cmp.Or(l.Loaded, 16<<10)
-	l.Reserve = cmp.Or(l.Reserve, min(diskSize/16, 1<<30))
+	l.Reserve = cmp.Or(l.Reserve, disk.Reserve(diskSize))
 	return l
 }

@@ -29,6 +29,7 @@ func (g *group) rotAway(why error) {
 	}
 	g.n.loop.Logger.Warn("the log is damaged in one database's entries; that replica will be rebuilt. "+
 		"Check the disk", "database", g.config.Name, "why", why)
+	g.n.logDamage++
 	g.rot, g.n.rotted[g.id] = why, g.replica
 	// This is durable no later than the end of its stream.
 	g.n.wal.SetMeta(rottedKey(g.id), codec.AppendUints(nil, g.replica))

@@ -105,8 +105,10 @@ func (s *segments) newestSlot(present []string) (newest slot, err error) {
 	if !slices.Contains(present, slotsName) {
 		return newest, nil
 	}
-	both, err := disk.ReadFile(s.fs, s.slotsPath())
-	if err != nil || len(both) != SlotsSize {
+	both, err := s.readFile(s.slotsPath())
+	if errors.Is(err, ErrDamaged) {
+		return newest, nil
+	} else if err != nil || len(both) != SlotsSize {
 		return newest, err
 	}
 	for block := range slices.Chunk(both, blockSize) {

@@ -144,7 +144,9 @@ func TestRottenHeaderOfALongBatchIsNotTheEnd(t *testing.T) {
 				appendOne(l.streams[1], size)
 				check(l.flush())
 			}
-			check(mem.FlipBit(l.segments.path(long), long%outlined.SegmentSize*8))
+			for bit := range int64(2) { // one would be mended
+				check(mem.FlipBit(l.segments.path(long), long%outlined.SegmentSize*8+bit))
+			}
 			if got, err := Open(mem, "log", outlined); err == nil {
 				t.Errorf("recycled %v, %d bytes: the log ends at entry %d, not %d",
 					recycled, size, got.streams[1].Last(), l.streams[1].Last())

@@ -90,6 +90,7 @@ func (l *Log) Maintain(keep int64) *Chore {
 	if l.starved {
 		keep = 0 // the only space to be had is our own
 	}
+	l.raiseMaxSize()
 	l.trim(keep, maxVisits)
 
 	if l.exposed && l.writing == nil && !l.changed {

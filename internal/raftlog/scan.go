@@ -18,6 +18,8 @@ type scanner struct {
 	present []string // the names in the directory, sorted
 	// lost is told of each range that reads as zeros, or that would if it returns nil.
 	lost func(to int64, why error) error
+	// bad has the positions of the blocks that the disk has lost. They read as zeros too.
+	bad map[int64]bool
 
 	end    int64
 	window []byte
@@ -71,15 +73,20 @@ func (s *scanner) missing(pos int64) error {
 // fill reads buf, which is whole blocks unless it is the end of a batch. Only if that fails does it
 // go block by block.
 func (s *scanner) fill(buf []byte, pos int64) error {
-	if s.readAt(buf, pos) == nil {
+	if s.badIn(pos, pos+int64(len(buf))) == nil && s.readAt(buf, pos) == nil {
 		return nil
 	}
 	for block := range slices.Chunk(buf, blockSize) {
 		var err error
-		if s.has(pos) {
-			err = s.readAt(block, pos)
-		} else {
+		read := func() error { return s.readAt(block, pos) }
+		if !s.has(pos) {
 			err = s.missing(pos)
+		} else if !s.bad[pos] {
+			err = read()
+		}
+		if s.bad[pos] || s.segments.badSector(err, read) {
+			s.bad[pos], err = true, nil
+			clear(block)
 		}
 		if pos += blockSize; err != nil {
 			clear(block)
@@ -89,6 +96,20 @@ func (s *scanner) fill(buf []byte, pos int64) error {
 		}
 	}
 	return nil
+}
+
+// badIn describes the first bad sector that has been met in a range of blocks, or is nil.
+func (s *scanner) badIn(from, to int64) error {
+	first := to
+	for pos := range s.bad {
+		if pos >= from {
+			first = min(first, pos)
+		}
+	}
+	if first == to {
+		return nil
+	}
+	return fmt.Errorf("%w: %s cannot be read at %d", ErrDamaged, s.segments.path(first), first%s.segments.size)
 }
 
 func (s *scanner) header(pos int64) (header, bool, error) {
@@ -110,7 +131,8 @@ func (s *scanner) findHeader(from int64, briefly bool) (int64, bool, error) {
 		if err != nil {
 			return 0, false, err
 		}
-		if h, ours := parseHeader(b, int64(le.Uint64(b)), s.segments.id); ours && h.pos == pos {
+		if h, ours := parseHeader(b, int64(le.Uint64(b)), s.segments.id); ours && h.pos == pos ||
+			mendHeader(b, pos, s.segments.id).length > 0 {
 			return pos, true, nil
 		} else if ours && h.pos < pos && (pos-h.pos)%size == 0 {
 			unreached = s.segments.startOf(pos)

@@ -35,7 +35,7 @@ type segments struct {
 	id   uint64
 	size int64
 	// maxSize bounds end-first, unless a batch needs more. It is a multiple of size.
-	maxSize int64
+	maxSize atomic.Int64
 	// outlineDir is [Options.Outlines].
 	outlineDir string
 
@@ -47,6 +47,9 @@ type segments struct {
 	// lost is where the last file ends that Open found missing or short. Up to there, none
 	// is recycled.
 	lost int64
+	// hashedToMend and someReadable belong to Open too: see mend.go.
+	hashedToMend int64
+	someReadable bool
 
 	writer cursor // belongs to the batch being written
 }
@@ -153,7 +156,7 @@ func (s *segments) path(pos int64) string {
 
 // within returns end, or as much of it as spare segments may take. They leave the last of the
 // headroom free, since what was under way may end up in spill files instead.
-func (s *segments) within(end int64) int64 { return min(end, s.first.Load()+s.maxSize-s.size) }
+func (s *segments) within(end int64) int64 { return min(end, s.first.Load()+s.maxSize.Load()-s.size) }
 
 // extend creates segments until they reach end.
 func (s *segments) extend(end int64) error {
@@ -191,7 +194,7 @@ func (s *segments) freeOldest(before, enough int64) error {
 	if s.freeing != notFreeing || first+s.size > before {
 		return s.finishFreeing()
 	}
-	if end < enough && end-first < s.maxSize && first >= s.lost {
+	if end < enough && end-first < s.maxSize.Load() && first >= s.lost {
 		switch err := s.fs.Rename(s.path(first), s.path(end)); {
 		case err == nil:
 			s.freeing = recycled

@@ -198,17 +198,18 @@ func (s *Stream) loadSpill(present []string) (rotten uint64, err error) {
 	if !slices.Contains(present, path.Base(name)) {
 		return 0, fmt.Errorf("%w: %s is missing", ErrDamaged, name)
 	}
-	b, err := disk.ReadFile(s.log.segments.fs, name)
+	b, err := s.log.segments.readFile(name)
 	if err != nil {
 		return 0, err
 	}
-	d := newDecoder(b, 0)
-	for file.size = d.end; len(d.rest) > 0; {
-		file.entries = append(file.entries, d.entry())
-	}
-	whole := xxh3.Hash(b) == file.hash
+	d, whole := file.index(b), xxh3.Hash(b) == file.hash
 	if !whole && (d.bad || hashOutline(xxh3.New(), b, 0, file.entries).Sum64() != file.outline) {
-		return 0, fmt.Errorf("%w: %s is not as it was written", ErrDamaged, name)
+		s.log.survived = fmt.Errorf("%w: %s is not as it was written", ErrDamaged, name)
+		mended := s.log.segments.mendOutline(b, d, file.entries, file.hash)
+		if mended == nil {
+			return 0, s.log.survived
+		}
+		d = file.index(mended)
 	}
 	if len(s.entries) == 0 {
 		s.first = file.last + 1
@@ -231,6 +232,15 @@ func (s *Stream) loadSpill(present []string) (rotten uint64, err error) {
 	}
 	s.setSpill(file)
 	return rotten, nil
+}
+
+// index finds the entries in the file's bytes.
+func (f *spillFile) index(b []byte) *decoder {
+	d := newDecoder(b, 0)
+	for f.size, f.entries = d.end, nil; len(d.rest) > 0; {
+		f.entries = append(f.entries, d.entry())
+	}
+	return d
 }
 
 // sweepSpills deletes the files that no stream names. The log must be durable as it was read.

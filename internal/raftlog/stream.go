@@ -67,6 +67,9 @@ func (s *Stream) Group() uint64 { return s.group }
 // Rot describes the last entry above the base that Open found rotted, or is nil.
 func (s *Stream) Rot() error { return s.rot }
 
+// NoteRot records what a Read has found that Open, which need not read entries, has not.
+func (s *Stream) NoteRot(index uint64) { s.rot = &Rot{s.group, index} }
+
 // State returns the latest state.
 func (s *Stream) State() State { return s.state }
 

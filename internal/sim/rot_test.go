@@ -192,6 +192,20 @@ func TestNobodyWaitsForARottedEntry(t *testing.T) {
 	}
 }
 
+func TestDamageToTheLogIsCounted(t *testing.T) {
+	for _, harm := range []func(*scene, *node, *version){(*scene).rotEntryOf, (*scene).cutLogAt} {
+		enactAmongThree(t, false, func(s *scene) {
+			s.writeFourDatabases()
+			s.run(time.Second)
+			s.b.crash(false)
+			harm(s, s.b, s.db.tip)
+			s.b.boot()
+			s.run(5 * time.Second)
+			s.check(s.b.stats().DamageFound > 0, "no alert would tell of it")
+		})
+	}
+}
+
 // Nothing tells whose votes and entries the lost parts held.
 func TestLossOfPartsOfTwoLogsStopsNoThirdDatabase(t *testing.T) {
 	knownbug.Expect(t, "unreadable-batches-in-two-logs", firstBreach(t, func(s *scene) error {

@@ -56,7 +56,9 @@ func Read(fsys disk.FS, node string, log *slog.Logger) (Record, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return Record{}, nil
 	}
-	if err != nil {
+	if disk.BadSector(err, func() error { _, err := disk.ReadFile(fsys, File); return err }) {
+		b = nil
+	} else if err != nil {
 		return Record{}, err
 	}
 	var r recordJSON

@@ -316,7 +316,7 @@ func (w *Writer) reclaim() {
 	}
 	w.log.Hold(w.toHold())
 	chore := w.log.Maintain(w.toKeep())
-	if chore == nil {
+	if w.budget.capacity = w.log.Capacity(); chore == nil {
 		return
 	}
 	w.reclaiming = true

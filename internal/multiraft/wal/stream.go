@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -64,8 +66,17 @@ func (w *Writer) LoadStream(stored *raftlog.Stream, owner Owner, configIndex uin
 	}
 	// A stream that has rotted is never run, and so needs no tail.
 	for next := s.applied + 1; next <= s.Last() && stored.Rot() == nil; {
-		read, err := stored.Read(next, s.Last()+1, math.MaxInt32).Run()
-		if err != nil {
+		var read []raftlog.Entry
+		fetch := func() (err error) {
+			read, err = stored.Read(next, s.Last()+1, math.MaxInt32).Run()
+			return err
+		}
+		err := fetch()
+		if _, rotted := errors.AsType[*raftlog.Rot](err); rotted || disk.BadSector(err, fetch) {
+			stored.NoteRot(next + uint64(len(read)))
+			s.tail = entries.Tail{}
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		s.remember(entries.FromLog(read))

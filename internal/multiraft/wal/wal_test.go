@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"syscall"
@@ -352,5 +353,23 @@ func TestSyncsKeepToTheirShareOfTheDiskButALoneOneDoesNotWait(t *testing.T) {
 		if r.clock.Env.Settle(); !s.Saved() {
 			t.Fatal("a write after a pause had to wait")
 		}
+	}
+}
+
+// A large log is opened without reading its entries, so the rot shows only now.
+func TestRotInTheTailCostsOnlyItsStream(t *testing.T) {
+	r := newRig(t)
+	s, data := r.stream(1), []byte("the last write")
+	s.Save([]*pb.Entry{entries.New(2, 1, pb.EntryNormal, nil), entries.New(3, 1, pb.EntryNormal, slices.Clone(data))}, false)
+	r.sync()
+	mem := r.mem.Synced()
+	stored := openLog(t, mem).Streams()[0]
+	name := mem.Files()[0]
+	content, _ := disk.ReadFile(mem, name)
+	if err := mem.FlipBit(name, 8*int64(bytes.Index(content, data))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.LoadStream(stored, r, 0); err != nil || stored.Rot() == nil {
+		t.Fatalf("it fails with %v, and the stream's rot is %v", err, stored.Rot())
 	}
 }
