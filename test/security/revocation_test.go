@@ -214,7 +214,7 @@ func TestARescueBesideAWaitKeepsRevocations(t *testing.T) {
 	defer steal(t, stale, "victim", revoked)()
 	var said string
 	c.Eventually("the rescue", func() error {
-		out, err := harness.Command(t, "db", "rescue", "--all", "--accept-data-loss", "--lost", lost.Name,
+		out, err := harness.Command(t, "db", "rescue", "--all", "--accept-data-loss", "--lost", lost.Name, "--lost-are-off",
 			"--url", stale.URL, "--token", stale.Token, "--secret-file", c.SecretFile).CombinedOutput()
 		if said += string(out); err != nil {
 			return fmt.Errorf("%w: %s", err, out)

@@ -149,7 +149,7 @@ func (r *recorder) rescue(name string, endsWait bool) {
 		r.n.Flags = nil
 	}
 	r.c.Eventually("everything is rescued", func() error {
-		return command(r.t, r.n, "db", "rescue", "--all", "--accept-data-loss", "--lost-are-off",
+		return command(r.t, r.n, "db", "rescue", "--all", "--accept-data-loss",
 			"--lost", lost[0].Name+","+lost[1].Name).Run()
 	})
 	for _, n := range lost {
