@@ -48,7 +48,7 @@ func (n *node) setRottenAside() {
 }
 
 // loadRot follows the loading of the replicas. A record is kept for as long as the copy is.
-func (e *Engine) loadRot(log *raftlog.Log) error {
+func (n *node) loadRot(log *raftlog.Log) error {
 	for _, key := range log.MetaKeys() {
 		id, ok := strings.CutPrefix(key, metaRotted)
 		if !ok {
@@ -61,13 +61,13 @@ func (e *Engine) loadRot(log *raftlog.Log) error {
 			return fmt.Errorf("the log's record %s: %w", key, codec.ErrVersion)
 		}
 		kept := func(c datadir.Copy) bool { return c.Group == group && c.Replica == replica }
-		if e.rotted[group] = replica; e.group(group) != nil || !slices.ContainsFunc(e.files.Aside.Copies(), kept) {
-			e.forgetRot(group)
+		if n.rotted[group] = replica; n.group(group) != nil || !slices.ContainsFunc(n.files.Aside.Copies(), kept) {
+			n.forgetRot(group)
 		}
 	}
 	for _, stream := range log.Streams() {
 		if why := stream.Rot(); why != nil {
-			e.groups[stream.Group()].rotAway(why)
+			n.groups[stream.Group()].rotAway(why)
 		}
 	}
 	return nil

@@ -292,7 +292,7 @@ func TestTheDocumentedRescue(t *testing.T) {
 		if line == "status" {
 			f.Eventually("repair is done", func() error { return f.command(via, line, 0) })
 		}
-		f.must(f.command(via, line, 0))
+		f.must(f.command(via, strings.TrimSuffix(line, " --secret-file secret"), 0)) // this cluster has none
 	}
 	f.must(f.command(via, "db rescue --all --accept-data-loss", 0, "Rescued 0 of 60"))
 

@@ -119,7 +119,7 @@ func (s *Self) Disown(own string, p *Peer, incarnation uint64) Refusal {
 		p.record.Disown(incarnation)
 		s.giveUp()
 	}
-	return s.refusal(own, p, incarnation)
+	return p.refusalBy(s, own, incarnation)
 }
 
 // WouldRefuse foresees the refusals of some disks that are given up together, and changes nothing.
@@ -132,14 +132,14 @@ func (s *Self) WouldRefuse(own string, lost []Disk) []Refusal {
 	all := make([]Refusal, len(lost))
 	for i, disk := range lost {
 		if p := s.byName[disk.Node]; p != nil {
-			all[i] = s.refusal(own, p, disk.Incarnation)
+			all[i] = p.refusalBy(s, own, disk.Incarnation)
 			all[i].Unkept = all[i].Unkept || unkept
 		}
 	}
 	return all
 }
 
-func (s *Self) refusal(own string, p *Peer, incarnation uint64) Refusal {
+func (p *Peer) refusalBy(s *Self, own string, incarnation uint64) Refusal {
 	r := Refusal{
 		By:       []Disk{{Node: own, Incarnation: s.Incarnation()}},
 		Position: p.record.Of(incarnation).Position, Keepers: p.declared[incarnation].Keepers,

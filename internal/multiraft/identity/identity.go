@@ -76,6 +76,8 @@ type Self struct {
 	start   start
 	keepers keepers
 	marks   marks
+	// Restores is for the engine to ask after each frame.
+	Restores Restores
 
 	byName map[string]*Peer
 	peers  []*Peer
@@ -87,8 +89,6 @@ type Self struct {
 	// refused says that a disk has been disowned since the position last moved.
 	refused  bool
 	refusals []refusalWait
-	// restored says that this boot follows a disk which was found old. For it and severalRestored, see restores.go.
-	restored, severalRestored bool
 	// logLow says that the log has no room for each step of the peers' standings.
 	logLow bool
 }
@@ -118,7 +118,7 @@ func (s *Self) Boot(store Store, witnessed []byte) (err error) {
 	s.store, s.boot = store, s.draw()
 	if witnessed != nil && store.Meta(metaKeepers) == nil {
 		store.SetMeta(metaFormer, witnessed)
-		s.restored = true
+		s.Restores.own = true
 	}
 	if b := store.Meta(metaFormer); b != nil {
 		if s.former, err = witness.DecodeRecord(b); err != nil {

@@ -62,8 +62,6 @@ type Peer struct {
 	echo    uint64
 	// overruled is its memory of positions that this log has lost, and that never counted.
 	overruled witness.Standing
-	// restored says that its disk has been found old since all were last in touch.
-	restored bool
 	session
 
 	// answered are its incarnations that have answered this node's start, or been answered for.
@@ -230,7 +228,7 @@ func (s *Self) Hear(p *Peer, h *wire.Header) bool {
 		if h.Former != 0 && !s.refuses(p, h.Former) {
 			p.former = h.Former
 		}
-		s.noteRestore(p, h)
+		s.Restores.note(p, h)
 	}
 	p.checked = true
 	if !s.note(p, h) {
@@ -327,7 +325,7 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 	h := wire.Header{
 		Flags: wire.FlagDisowned.If(s.refuses(p, to)) | wire.FlagAsking.If(s.asks(p, to)) |
 			wire.FlagHurry.If(s.loop.Now() < k.hurryUntil) | wire.FlagUnkept.If(s.Unkept()) |
-			wire.FlagStarting.If(!s.Admitted()) | wire.FlagRestored.If(s.admitsRestore(p)),
+			wire.FlagStarting.If(!s.Admitted()) | wire.FlagRestored.If(s.Restores.admits(p)),
 		Boot: s.boot, Sender: s.history.Standing, Declaration: s.declared, Former: s.former.Current().Incarnation,
 		Remembered: s.remembered(p, to), Nonce: p.nonce, Vouched: p.vouched, Echo: p.echo,
 		Counted: k.counted, Asked: k.asked,

@@ -12,38 +12,39 @@ import (
 // two, with no moment between at which the whole cell was in touch, has its replicas hold on to all that they have.
 // That decides nothing about who may vote.
 
-// admitsRestore reports whether a frame to the peer must say that this node's disk was restored.
-func (s *Self) admitsRestore(p *Peer) bool {
-	return s.restored || p.overruled.Position > 0 && p.vouched == p.overruled
+// Restores is what a node knows of the disks that have been found old.
+type Restores struct {
+	// own says that this boot follows one.
+	own bool
+	// of are the peers that have told of one, and news says that a second or later has been added.
+	of   []*Peer
+	news bool
 }
 
-// noteRestore takes the first header of a boot that is listened to.
-func (s *Self) noteRestore(p *Peer, h *wire.Header) {
-	if h.Flags&wire.FlagRestored == 0 {
-		return
-	}
-	p.restored = true
-	if slices.ContainsFunc(s.peers, func(other *Peer) bool { return other != p && other.restored }) {
-		s.severalRestored = true
+// admits reports whether a frame to the peer must say that this node's disk was restored.
+func (r *Restores) admits(p *Peer) bool {
+	return r.own || p.overruled.Position > 0 && p.vouched == p.overruled
+}
+
+// note takes the first header of a boot that is listened to.
+func (r *Restores) note(p *Peer, h *wire.Header) {
+	if h.Flags&wire.FlagRestored != 0 && !slices.Contains(r.of, p) {
+		r.of, r.news = append(r.of, p), len(r.of) > 0
 	}
 }
 
-// SeveralRestored reports whether a second disk has been found restored since the last call.
-func (s *Self) SeveralRestored() (found bool) {
-	found, s.severalRestored = s.severalRestored, false
+// Several reports whether a second disk has been found restored since the last call.
+func (r *Restores) Several() (found bool) {
+	found, r.news = r.news, false
 	return found
 }
 
-// forgetRestores does so once all are in touch.
-func (s *Self) forgetRestores() {
+// forget does so once all are in touch.
+func (r *Restores) forget(s *Self) {
 	missing := func(p *Peer) bool {
 		return (p.Mate || p.listed || len(p.replicas) > 0) && !p.removed && p.Presence <= Starting
 	}
-	if slices.ContainsFunc(s.peers, missing) {
-		return
-	}
-	s.restored = s.restored && len(s.keepers.list) == 0 // a new log has yet to learn who they are
-	for _, p := range s.peers {
-		p.restored = false
+	if (r.own || r.of != nil) && !slices.ContainsFunc(s.peers, missing) {
+		r.own, r.of = r.own && len(s.keepers.list) == 0, nil // a new log has yet to learn who they are
 	}
 }

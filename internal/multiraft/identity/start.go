@@ -115,7 +115,7 @@ func (s *Self) Tick(settled bool) {
 		s.keepers.proposed = nil
 	}
 	s.keepers.tick()
-	s.forgetRestores()
+	s.Restores.forget(s)
 }
 
 // asks reports whether one of a peer's incarnations has yet to answer this node's start.

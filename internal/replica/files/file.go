@@ -421,11 +421,11 @@ func (f *File) recovered() bool { return f.state == recovering && f.fed >= f.rec
 func (f *File) probed() bool { return f.state == probing && f.fed >= f.recoverTo }
 
 // run runs a job on the file. done is called only if it succeeded and the file is still in use.
-func (f *File) run(kind job, work func() error, done func()) { f.runThen(kind, work, done, nil) }
+func (f *File) run(kind job, work func() error, done func()) { f.s.runJob(f, kind, work, done, nil) }
 
-// runThen is run, and calls last however the job ends, unless that is nil.
-func (f *File) runThen(kind job, work func() error, done func(), last func(error)) {
-	s, g := f.s, f.generation
+// runJob is [File.run], and calls last however the job ends, unless that is nil.
+func (s *Scheduler) runJob(f *File, kind job, work func() error, done func(), last func(error)) {
+	g := f.generation
 	g.job = kind
 	g.users++
 	timed := func(error) {}

@@ -106,7 +106,7 @@ func (f *File) Scrub(offset int64, done func(next int64, _ error)) {
 		done(ScrubEnd, nil)
 	default:
 		step := f.scrubFrom(offset)
-		f.runThen(scrubJob, func() error {
+		f.s.runJob(f, scrubJob, func() error {
 			read, last, err := step()
 			if offset += read; last {
 				offset = ScrubEnd
