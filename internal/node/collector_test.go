@@ -1,9 +1,13 @@
 package node
 
 import (
+	"fmt"
 	"runtime"
 	"sync"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestACollectionOnOneProcessorGivesTheOthersBack(t *testing.T) {
@@ -27,4 +31,15 @@ func TestACollectionBeginsBeforeGoWouldBeginIt(t *testing.T) {
 			t.Errorf("after %d of %d bytes", at, room)
 		}
 	}
+}
+
+// These are the shares of an overloaded node of 3 GiB, all of whose databases are busy.
+func TestGarbageGetsTheMemoryThatIsFree(t *testing.T) {
+	live, pending, inSQLite := machine.Memory()/10, machine.Memory()/4, machine.Memory()/20
+	free, room := machine.Account.Ceiling()-live-pending-inSQLite, ceilingFor(live, pending, inSQLite)-live
+	var broken error
+	if room < free/2 {
+		broken = fmt.Errorf("of %d MiB that are free, garbage and the runtime get %d", free>>20, room>>20)
+	}
+	knownbug.Expect(t, "wide-overload-ends-in-collecting-garbage", broken)
 }

@@ -1,10 +1,13 @@
 package pattern
 
 import (
+	"fmt"
 	"regexp"
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func never() bool { return false }
@@ -44,4 +47,18 @@ func TestAnswersAreThoseOfThePatternAsWritten(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestGroupsTakeNoMemoryInAMatch(t *testing.T) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	if _, err := Match(strings.Repeat("()", 2000)+"a{1000}a{1000}b", strings.Repeat("a", 2100), never); err != nil {
+		t.Fatal(err)
+	}
+	runtime.ReadMemStats(&after)
+	var broken error
+	if took := after.TotalAlloc - before.TotalAlloc; took > 16<<20 {
+		broken = fmt.Errorf("it took %d MiB", took>>20)
+	}
+	knownbug.Expect(t, "regexp-groups-take-gigabytes", broken)
 }
