@@ -56,7 +56,7 @@ with 3, and names them, if some databases could not be restored.`,
 	f.BoolVar(&all, "all", false, "restore every database")
 	f.BoolVar(&q.Undo, "undo", false, "go back to what the last restore replaced")
 	f.BoolVar(&q.Again, "again", false, "restore even if the last restore was to the same state")
-	f.BoolVar(&q.DryRun, "dry-run", false, "change nothing, and count the commits that would be taken back")
+	f.BoolVar(&q.DryRun, "dry-run", false, "change nothing, and count the batches of writes that would be taken back")
 	cmd.MarkFlagsMutuallyExclusive("all", "only")
 	cmd.MarkFlagsMutuallyExclusive("at", "undo")
 	cmd.MarkFlagsMutuallyExclusive("at", "before-migration")
@@ -88,11 +88,22 @@ func (r *remote) restoreOne(ctx context.Context, q restore.Rewind) error {
 	case done.Unchanged != "":
 		return r.report(done, "Left %s as it is: %s.", q.Name, done.Unchanged)
 	case q.DryRun:
-		return r.report(done, "Would restore %s to %s, and take back up to %s.", q.Name, done.Mark, plural(int(done.Commits), "commit"))
+		return r.report(done, "Would restore %s to %s, and take back %s.", q.Name, done.Mark, batches(int(done.Commits)))
 	case done.Undo == "":
 		return r.report(done, "Undeleted %s at %s. It needs new tokens.", q.Name, done.Mark)
 	}
 	return r.report(done, "Restored %s to %s.\nWhat it had is kept at %s; --undo goes back there.", q.Name, done.Mark, done.Undo)
+}
+
+// batches words a [restore.Rewound.Commits].
+func batches(n int) string {
+	switch n {
+	case 0:
+		return "no writes"
+	case 1:
+		return "1 batch of writes, which may be many transactions"
+	}
+	return fmt.Sprintf("up to %s batches of writes, each of which may be many transactions", formatCount(n))
 }
 
 // A fleetResult is one database's.
@@ -107,20 +118,21 @@ func (r *remote) restoreFleet(ctx context.Context, q restore.Rewind, names []str
 	if err != nil {
 		return err
 	}
+	listed := map[string]uint64{} // ids, so that a database which is deleted meanwhile stays so
 	if len(names) == 0 {
 		databases, err := r.List(ctx)
 		if err != nil {
 			return err
 		}
 		for _, db := range databases {
-			names = append(names, db.Name)
+			names, listed[db.Name] = append(names, db.Name), db.ID
 		}
 	}
 	var mu sync.Mutex
 	results, bar, ended := make([]fleetResult, len(names)), newProgress(r.errs), 0
 	work.Each(names, restoresPerNode*len(nodes), func(i int, name string) {
 		q := q
-		q.Name = name
+		q.Name, q.SourceID = name, listed[name]
 		attempt := func() (_ bool, err error) {
 			results[i].Rewound, err = r.Restore(ctx, q)
 			return true, err
@@ -128,6 +140,11 @@ func (r *remote) restoreFleet(ctx context.Context, q restore.Rewind, names []str
 		_, err := attempt()
 		if client.Unavailable(err) && !q.Again { // with which a repeat is not harmless
 			err = poll(ctx, attempt)
+		}
+		if client.NotFound(err) && q.SourceID != 0 {
+			if _, now := r.Describe(ctx, name); client.NotFound(now) { // and not just missing from the backup
+				results[i].Unchanged, err = "it has been deleted meanwhile", nil
+			}
 		}
 		if results[i].Name = name; err != nil {
 			results[i].Error = err.Error()
@@ -159,8 +176,8 @@ func (r *remote) showFleetRestore(results []fleetResult, dryRun bool) error {
 	}
 	text := "Restored " + plural(restored, "database")
 	if dryRun {
-		text = fmt.Sprintf("Would restore %s, and take back up to %s in %s of them", plural(restored, "database"),
-			plural(commits, "commit"), formatCount(written))
+		text = fmt.Sprintf("Would restore %s, and in %s of them take back %s", plural(restored, "database"),
+			formatCount(written), batches(commits))
 	}
 	if text += fmt.Sprintf("; %s needed nothing.", formatCount(unchanged)); left != "" {
 		text += " Not restored:" + left

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -207,8 +208,9 @@ func (b backups) history(r *http.Request) (int, any, error) {
 }
 
 func (b backups) fork(r *http.Request) (int, any, error) {
-	var c restore.Copy
-	if err := decodeStrictly(r, &c); err != nil {
+	db, err := refOf(r)
+	c := restore.Copy{SourceID: db.ID}
+	if err = cmp.Or(err, decodeStrictly(r, &c)); err != nil {
 		return 0, nil, err
 	}
 	restored, err := b.Fork(r.Context(), r.PathValue("database"), c)
@@ -221,8 +223,9 @@ func (b backups) progress(r *http.Request) (int, any, error) {
 }
 
 func (b backups) restore(r *http.Request) (int, any, error) {
-	var c restore.Rewind
-	if err := decodeStrictly(r, &c); err != nil {
+	db, err := refOf(r)
+	c := restore.Rewind{Copy: restore.Copy{SourceID: db.ID}}
+	if err = cmp.Or(err, decodeStrictly(r, &c)); err != nil {
 		return 0, nil, err
 	}
 	if name := r.PathValue("database"); c.Name == "" {

@@ -72,8 +72,23 @@ func (c *Client) History(ctx context.Context, name string) (h restore.History, e
 
 // Fork makes a new database from a state of another.
 func (c *Client) Fork(ctx context.Context, source string, to restore.Copy) (r restore.Restored, err error) {
-	err = c.callAs(ctx, exchange{method: http.MethodPost, path: databasePath(source) + "/fork", lengthy: true}, to, &r)
+	err = c.copyState(ctx, cluster.Ref{Name: source, ID: to.SourceID}, "/fork", to, &r)
 	return r, err
+}
+
+// identifyPatience is how long a name is taken to stand for what its user had in mind.
+const identifyPatience = 10 * time.Second
+
+// copyState sends a request that no later database of the name answers to, and that begins soon or never.
+func (c *Client) copyState(ctx context.Context, db cluster.Ref, action string, in, out any) error {
+	if db.ID == 0 {
+		asking, cancel := context.WithTimeout(ctx, identifyPatience)
+		defer cancel()
+		if err := c.call(asking, http.MethodGet, databasePath(db.Name)+"/id", nil, &db); err != nil {
+			return err
+		}
+	}
+	return c.promptly(ctx, exchange{method: http.MethodPost, path: refPath(db, action), lengthy: true}, in, out)
 }
 
 // RestoreProgress returns how far the forks and restores that are running have got.
@@ -85,7 +100,7 @@ func (c *Client) RestoreProgress(ctx context.Context) ([]restore.Progress, error
 
 // Restore takes a database back to a state, or undeletes it.
 func (c *Client) Restore(ctx context.Context, db restore.Rewind) (r restore.Rewound, err error) {
-	err = c.callAs(ctx, exchange{method: http.MethodPost, path: databasePath(db.Name) + "/restore", lengthy: true}, db, &r)
+	err = c.copyState(ctx, cluster.Ref{Name: db.Name, ID: db.SourceID}, "/restore", db, &r)
 	return r, err
 }
 

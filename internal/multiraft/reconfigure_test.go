@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 )
 
 // describeMembers gives each member as its node and its id, with a question mark for a learner.
@@ -111,5 +112,26 @@ func TestSetAsideCopyGoesOnceItsSuccessorVotes(t *testing.T) {
 	c.check(c.await(func(done func(error)) { c.nodes["a"].Confirm(1, func(_ Config, err error) { done(err) }) }))
 	if c.run(10 * time.Second); len(n.SetAsideCopies()) > 0 {
 		t.Error("it is still there")
+	}
+}
+
+func TestNoWriteFollowsATombstone(t *testing.T) {
+	c := newCell(t)
+	var proposer *Proposer
+	c.check(c.await(func(done func(error)) {
+		c.nodes["a"].Lead(1, nil, func(p *Proposer, err error) { proposer = p; done(err) })
+	}))
+	_, err := proposer.Head().WriteAt([]byte("late"), 0)
+	c.check(err)
+	delta := proposer.Head().Seal()
+	c.cut["b"], c.cut["c"] = true, true
+	c.nodes["a"].Tombstone(1, func(error) {})
+	c.run(loop.Tick)
+	if l := c.replica("a").lead; l.lastConfig != l.last || c.replica("a").config.Deleted {
+		t.Fatal("the tombstone is not on its way")
+	}
+	clear(c.cut)
+	if err := c.await(func(done func(error)) { proposer.Commit(delta, done) }); err != ErrNotApplied {
+		t.Errorf("a write behind the tombstone: %v", err)
 	}
 }

@@ -124,10 +124,15 @@ func (s *site) awaitState(state string) status {
 // awaitSaved waits until the status vouches for every write so far.
 func (s *site) awaitSaved() status {
 	s.t.Helper()
+	return s.awaitLevel("ok")
+}
+
+func (s *site) awaitLevel(states ...string) status {
+	s.t.Helper()
 	since := time.Now()
 	asked := since
 	return s.await("ok and level", func(st status) bool {
-		level := st.State == "ok" && st.Lag <= asked.Sub(since).Seconds()
+		level := slices.Contains(states, st.State) && st.Lag <= asked.Sub(since).Seconds()
 		asked = time.Now()
 		return level
 	})

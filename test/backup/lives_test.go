@@ -132,3 +132,71 @@ func TestAnUndeleteKeepsASuspension(t *testing.T) {
 		t.Errorf("a fork is suspended:\n%s", out)
 	}
 }
+
+// holdUploads keeps those whose key has a text from the bucket until release is called. begun is closed by the first.
+func (s *site) holdUploads(text string) (begun <-chan struct{}, release func()) {
+	first, released := make(chan struct{}), make(chan struct{})
+	begin, release := sync.OnceFunc(func() { close(first) }), sync.OnceFunc(func() { close(released) })
+	s.t.Cleanup(release)
+	s.bucket.OnPut(func(key string) {
+		if strings.Contains(key, text) {
+			begin()
+			<-released
+		}
+	})
+	return first, release
+}
+
+func TestAnErasureWaitsForAnUpload(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	begun, release := s.holdUploads(".base")
+	s.must(s.node().Create("acme", nil))
+	<-begun
+	var answer struct{ Erased bool }
+	if s.must(s.node().Admin(http.MethodDelete, "/v1/databases/acme?erase=1", nil, &answer)); answer.Erased {
+		t.Fatal("it is called erased while its file is on its way")
+	}
+	release()
+	s.want(0, "Erased acme", "db erase acme --yes")
+	if left := storetest.Files(t, s.bucket.Dir, "/db/"); len(left) > 0 {
+		t.Errorf("left: %v", left)
+	}
+}
+
+func TestARescueLeavesAnErasedDatabaseErased(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme", "erased")
+	s.start()
+	s.leaveBehind(func() { s.want(0, "Erased", "db erase erased --yes") })
+	s.awaitOutput("Rescued ", rescueAll)
+	s.wantRows("acme", 0)
+	s.wantNone("erased")
+}
+
+func TestARestoreOrForkWithAnOldIDChangesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	var old struct{ ID string }
+	s.must(s.node().Admin(http.MethodGet, "/v1/databases/acme/id", nil, &old))
+	at := s.bookmark("acme")
+	s.must(s.node().Delete("acme"))
+	for _, want := range []int{http.StatusNotFound, http.StatusConflict} {
+		for _, q := range []struct{ action, name, at string }{{"restore", "", at}, {"fork", "other", at}, {"fork", "other", ""}} {
+			err := s.node().Admin(http.MethodPost, "/v1/databases/acme/"+q.action+"?id="+old.ID,
+				map[string]string{"name": q.name, "at": q.at}, nil)
+			if harness.Status(err) != want {
+				t.Fatalf("%+v: %v, want %d", q, err, want)
+			}
+		}
+		if want == http.StatusNotFound {
+			s.create("acme")
+			s.exec("acme", insert)
+		}
+	}
+	s.wantRows("acme", 1)
+}

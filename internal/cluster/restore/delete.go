@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
@@ -14,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
@@ -108,4 +110,23 @@ func (k keptCopy) Purge(ctx context.Context) error {
 		return err
 	}
 	return nil // an operator was quicker
+}
+
+// flushCellOf has the nodes that look after a name save what they hold of its deleted databases.
+func (b *Backup) flushCellOf(ctx context.Context, name string) error {
+	v := b.View()
+	nodes := slices.DeleteFunc(topology.Names(v.Cell(v.CellFor(name))), b.Down)
+	_, failures := askEach(ctx, b, nodes, callFlush, rpc.None{}, env.Patience)
+	return b.failureInCellOf(name, failures)
+}
+
+// failureInCellOf leaves out the nodes that are unreachable, and those of other cells, which nobody here watches.
+func (b *Backup) failureInCellOf(name string, failures map[string]error) error {
+	v := b.View()
+	for _, node := range topology.Names(v.Cell(v.CellFor(name))) {
+		if err := failures[node]; err != nil && !errors.Is(err, rpc.ErrUnreachable) {
+			return fmt.Errorf("%w: %s: %v", outcome.ErrNotApplied, node, err)
+		}
+	}
+	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
-	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/format"
 )
@@ -48,7 +47,7 @@ func (b *Backup) eraseSaved(ctx context.Context, a *reader, name string) (left i
 			groups = append(groups, life.Group)
 		}
 	}
-	if err := b.tellAll(ctx, callFlush); err != nil {
+	if err := b.flushCellOf(ctx, name); err != nil {
 		return 0, err
 	}
 	view, err := a.packs.View(ctx, time.Now())
@@ -59,10 +58,8 @@ func (b *Backup) eraseSaved(ctx context.Context, a *reader, name string) (left i
 		return 0, err
 	}
 	busy, failures := askAll(ctx, b, callForget, groups, env.Patience)
-	for node, err := range failures {
-		if !errors.Is(err, rpc.ErrUnreachable) && b.View().Allows(format.Third) { // release 0.1.0 lacks the call
-			return 0, fmt.Errorf("%s: %w", node, err)
-		}
+	if err := b.failureInCellOf(name, failures); err != nil && b.View().Allows(format.Third) { // 0.1.0 lacks the call
+		return 0, err
 	}
 	left, err = a.Erase(ctx, name, groups, view)
 	for _, uploading := range busy {

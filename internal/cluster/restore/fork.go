@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ type Copy struct {
 	At   string `json:"at"`
 	// Migrate allows a state that lacks some of the cluster's migrations, which it then gets.
 	Migrate bool `json:"migrate"`
+	// SourceID is the [tenants.Ref.ID] of the name whose state is asked for. It travels in the request's query.
+	SourceID uint64 `json:"-"`
 }
 
 // Restored says which state a new database has. A fork of the present has no bookmark.
@@ -97,6 +100,9 @@ func (b *Backup) undelete(ctx context.Context, c Copy) (Restored, error) {
 func (b *Backup) forkPresent(ctx context.Context, source string, c Copy) (Restored, error) {
 	restored := Restored{c.Name, backup.Mark{Time: time.Now().UTC()}}
 	r, err := b.o.Groups.Locate(ctx, source)
+	if err == nil {
+		err = tenants.Ref{Name: source, ID: c.SourceID}.Check(r.Group)
+	}
 	if err != nil {
 		return restored, err
 	}
@@ -123,7 +129,8 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		return restored, err
 	}
 	h, since, err := b.historyUpTo(ctx, a, source, at)
-	if err != nil {
+	// An id never returns, so the name has stood for the same all the while.
+	if err = cmp.Or(b.checkID(ctx, tenants.Ref{Name: source, ID: c.SourceID}), err); err != nil {
 		return restored, err
 	}
 	settings := multiraft.Settings{MaxSize: h.Settings.MaxSize}
@@ -131,8 +138,11 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 	if source == c.Name { // it is undeleted
 		settings.Suspension, settings.SuspensionVersion = h.Settings.Suspension, h.Settings.SuspensionVersion
 		founded = func(ctx context.Context, group uint64) error {
-			a.PutRevival(ctx, backup.Database{Name: c.Name, Group: group}, h.Group) // or else its past takes a bookmark
-			return nil
+			err := b.checkID(ctx, tenants.Ref{Name: source, ID: c.SourceID}) // which the reservation now keeps
+			if err == nil {
+				a.PutRevival(ctx, backup.Database{Name: c.Name, Group: group}, h.Group) // or else its past takes a bookmark
+			}
+			return err
 		}
 	}
 	err = b.withFile(ctx, func(f *scratch) error {
@@ -144,6 +154,19 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		return b.createCopy(ctx, c, f, settings, founded)
 	})
 	return restored, err
+}
+
+func (b *Backup) checkID(ctx context.Context, db tenants.Ref) error {
+	if db.ID == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	e, err := b.Directory().Get(ctx, db.Name)
+	if err == nil && !taken(e) && e.ID() != db.ID {
+		return outcome.NoDatabase(db.Name)
+	}
+	return cmp.Or(err, db.Check(e.ID()))
 }
 
 // historyUpTo makes sure that the archive has all of a database's writes up to a state. Alone it cannot tell
@@ -165,7 +188,7 @@ func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at bac
 	h, err := choose()
 	if err != nil && (errors.Is(err, backup.ErrNoDatabase) || errors.Is(err, backup.ErrNotRestorable)) ||
 		err == nil && h.Group != r.Group && !h.Passes(at) && !(h.EndKnown() && h.Lacks(at) == nil) {
-		if failed := b.tellAll(ctx, callFlush); failed == nil { // it has no leader to ask any more
+		if failed := b.flushCellOf(ctx, name); failed == nil { // it has no leader to ask any more
 			h, err = choose()
 		} else if !errors.Is(err, backup.ErrNotRestorable) {
 			return nil, since, failed

@@ -114,8 +114,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 		return done, err
 	}
 	err = b.withFile(ctx, func(f *scratch) (err error) {
-		next := receipt{Group: o.Group, Order: o.ID, Migration: o.BeforeMigration, Undone: o.Undo}
-		next.Earlier = last.all()[:min(len(last.all()), receiptsKept)]
+		next := receipt{Group: o.Group, Order: o.ID, Migration: o.BeforeMigration, Undone: o.Undo}.after(last)
 		if next.Mark, err = b.fetch(ctx, a, h.Database, at, since, f); err != nil {
 			return err
 		}

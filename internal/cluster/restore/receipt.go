@@ -31,6 +31,13 @@ type receipt struct {
 // receiptsKept bounds [receipt.Earlier].
 const receiptsKept = 8
 
+// after returns it as the successor of another.
+func (r receipt) after(last receipt) receipt {
+	all := last.all()
+	r.Earlier = all[:min(len(all), receiptsKept)]
+	return r
+}
+
 // all returns it and the Earlier.
 func (r receipt) all() []receipt {
 	if r.Order == "" {

@@ -68,6 +68,14 @@ func (c *consultation) tenant(ctx context.Context, a *reader, name string, group
 	if err != nil {
 		return saved, err
 	}
+	erased, err := a.Erased(ctx)
+	saved = savedOf(group, lives, erased)
+	saved.Deleted = saved.Deleted && c.View().Rescues > 0 // a directory that was never rebuilt has missed no deletion
+	return saved, err
+}
+
+// savedOf returns what the lives of a name say of one of its groups.
+func savedOf(group uint64, lives []*backup.Life, erased map[uint64]bool) (saved rescue.Saved) {
 	var last *backup.Life // of the group and those that rescues have made from it
 	for _, l := range lives {
 		switch {
@@ -87,10 +95,8 @@ func (c *consultation) tenant(ctx context.Context, a *reader, name string, group
 			saved.At = membership.Origin{Group: l.Group, Term: to.Term, Index: to.Index}
 		}
 	}
-	erased, err := a.Erased(ctx)
-	// A directory that was never rebuilt has missed no deletion.
-	saved.Deleted = (saved.Deleted || erased[group]) && c.View().Rescues > 0
-	return saved, err
+	saved.Deleted = saved.Deleted || erased[group]
+	return saved
 }
 
 // Fetch implements [rescue.Archive].

@@ -281,11 +281,16 @@ func (b *Backup) recordConflict(ctx context.Context, archive string, found <-cha
 // askAll puts a question to every node that is not known to be down, and returns the outcomes by node.
 func askAll[Q, A any](ctx context.Context, b *Backup, m rpc.Method[Q, A], q Q, patience time.Duration) (
 	answers map[string]A, failures map[string]error) {
+	return askEach(ctx, b, b.upNodes(), m, q, patience)
+}
+
+func askEach[Q, A any](ctx context.Context, b *Backup, nodes []string, m rpc.Method[Q, A], q Q, patience time.Duration) (
+	answers map[string]A, failures map[string]error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var mu sync.Mutex
 	answers, failures = map[string]A{}, map[string]error{}
-	work.Each(b.upNodes(), nodesAtOnce, func(_ int, node string) {
+	work.Each(nodes, nodesAtOnce, func(_ int, node string) {
 		answer, err := m.Call(ctx, b.Peers, node, q)
 		mu.Lock()
 		defer mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
@@ -47,7 +48,8 @@ type Rewound struct {
 	Undo string `json:"undo,omitempty"`
 	// Unchanged says why there was nothing to do, if there was not.
 	Unchanged string `json:"unchanged,omitempty"`
-	// Commits is at least the number of those that a dry run would take back, the migration's aside.
+	// Commits is at least the number of batches that a dry run would take back, the migration's aside. A batch is all the
+	// transactions that the leader has committed together, and nothing records how many those were.
 	Commits uint64 `json:"commits,omitempty"`
 }
 
@@ -65,6 +67,9 @@ func (b *Backup) Restore(ctx context.Context, q Rewind) (done Rewound, err error
 		return done, err
 	}
 	r, err := b.o.Groups.Locate(ctx, q.Name)
+	if err == nil {
+		err = tenants.Ref{Name: q.Name, ID: q.SourceID}.Check(r.Group)
+	}
 	switch byState := !q.Undo && q.BeforeMigration == ""; {
 	case errors.Is(err, outcome.ErrNotFound) && byState && !q.DryRun:
 		done.Restored, err = b.undelete(ctx, q.Copy)

@@ -56,6 +56,7 @@ type Bucket struct {
 	Puts atomic.Int64
 
 	fault atomic.Int32
+	onPut atomic.Pointer[func(key string)]
 }
 
 // Start returns an empty bucket. The server comes from scripts/install-deps.sh.
@@ -104,6 +105,9 @@ func serve(t testing.TB, root string) (address string) {
 // Set begins a fault, and ends the last.
 func (b *Bucket) Set(f Fault) { b.fault.Store(int32(f)) }
 
+// OnPut has each upload wait for a function.
+func (b *Bucket) OnPut(wait func(key string)) { b.onPut.Store(&wait) }
+
 func (b *Bucket) misbehave(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for Fault(b.fault.Load()) == Hung {
@@ -118,6 +122,9 @@ func (b *Bucket) misbehave(next http.Handler) http.Handler {
 			io.WriteString(w, "<Error><Code>InsufficientStorage</Code><Message>No space left</Message></Error>")
 			return
 		case upload:
+			if wait := b.onPut.Load(); wait != nil {
+				(*wait)(r.URL.Path)
+			}
 			b.Puts.Add(1)
 		}
 		next.ServeHTTP(w, r)
