@@ -68,25 +68,24 @@ func (s *Shelf) Describe(c multiraft.SetAsideCopy) (multiraft.Status, error) {
 // multiraft.ErrDamaged unless the file passes its checksum.
 func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart,
 	use func(file *io.SectionReader, settings multiraft.Settings) error) error {
-	return s.rebuild(c, history, func(file *io.SectionReader, _ commit.Position, settings multiraft.Settings) error {
-		return use(file, settings)
+	return s.rebuild(c, history, func(file *io.SectionReader, at commit.Position, config multiraft.Config) error {
+		config.Settings.Origin = membership.Origin{Group: c.Group, Term: at.Term, Index: at.Index}
+		return use(file, config.Settings)
 	})
 }
 
 // Last is Rebuild for the copy of a deleted database, with the position of its file and the settings as they were.
 func (s *Shelf) Last(c multiraft.SetAsideCopy, use func(*io.SectionReader, commit.Position, multiraft.Settings) error) error {
-	status, err := s.Describe(c)
-	if err != nil {
-		return err
-	}
-	return s.rebuild(c, nil, func(file *io.SectionReader, at commit.Position, settings multiraft.Settings) error {
-		settings.Origin = status.Config.Settings.Origin
-		return use(file, at, settings)
+	return s.rebuild(c, nil, func(file *io.SectionReader, at commit.Position, config multiraft.Config) error {
+		if !config.Deleted {
+			return fmt.Errorf("%w: its log ends before the deletion", multiraft.ErrDamaged)
+		}
+		return use(file, at, config.Settings)
 	})
 }
 
 func (s *Shelf) rebuild(c multiraft.SetAsideCopy, history []membership.TermStart,
-	use func(*io.SectionReader, commit.Position, multiraft.Settings) error) error {
+	use func(*io.SectionReader, commit.Position, multiraft.Config) error) error {
 	r, err := s.find(c)
 	if err != nil {
 		return err
@@ -110,8 +109,6 @@ func (s *Shelf) rebuild(c multiraft.SetAsideCopy, history []membership.TermStart
 	} else if !rebuilt.Sound() {
 		return fmt.Errorf("%w: %s", multiraft.ErrDamaged, strings.Join(rebuilt.Problems, "; "))
 	}
-	settings := replay.config.Settings
-	settings.Origin = end
 	f, err := s.from.Open(rebuilt.temp, disk.Existing)
 	if err != nil {
 		return err
@@ -128,7 +125,7 @@ func (s *Shelf) rebuild(c multiraft.SetAsideCopy, history []membership.TermStart
 	if replay.start.Index > r.logged().Index { // the file had some entries already, and any may have changed it
 		at.Changed = max(at.Changed, replay.start.Index)
 	}
-	return use(io.NewSectionReader(checked, 0, rebuilt.Size), at, settings)
+	return use(io.NewSectionReader(checked, 0, rebuilt.Size), at, replay.config)
 }
 
 // lastAllowed returns the last entry that a group cannot have overwritten before the latest of some terms.

@@ -200,3 +200,23 @@ func TestARestoreOrForkWithAnOldIDChangesNothing(t *testing.T) {
 	}
 	s.wantRows("acme", 1)
 }
+
+func TestANamesakeDoesNotStandInForADatabaseThatWasNeverSaved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.must(s.node().Delete("acme"))
+	s.awaitOutput("acme", "db undelete")
+	s.bucket.Set(storetest.Cut)
+	s.awaitState("behind")
+	s.create("acme")
+	s.must(s.node().Delete("acme"))
+	s.restart(harness.Kill)
+	s.purgeAll()
+	s.bucket.Set(storetest.None)
+	s.awaitSaved()
+	s.want(0, `"bookmark": ""`, "db history --json acme")
+	s.want(1, "NOT_RESTORABLE", "db undelete acme")
+	s.wantExport("acme", -1)
+}

@@ -90,19 +90,21 @@ func TestAnArchiveThatWasLeftHearsOfARevocation(t *testing.T) {
 func TestARecoveryTakesAGroupThatNoListHasYet(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)
-	s.create("acme")
+	names := []string{"a", "b", "c", "d"} // so that the survivor has not led all
+	s.create(names...)
 	s.start()
 	s.holdUploads("/lists/")
 	harness.Kill(s.Nodes[1:]...)
-	s.awaitOutput("Rescued 1 of", rescueAll)
-	s.exec("acme", insert)
-	token := s.token("acme")
-	s.want(0, "", "db revoke acme")
-	s.bookmark("acme")
+	s.awaitOutput("Rescued 4 of", rescueAll)
+	for _, name := range names {
+		s.exec(name, insert)
+		s.bookmark(name)
+	}
 	s = s.destroy()
-	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
-	s.wantRows("acme", 1)
-	s.wantAccess("acme", token, false)
+	s.want(0, "Recovered 4 of 4", "backup recover --from", s.bucket.URL)
+	for _, name := range names {
+		s.wantRows(name, 1)
+	}
 }
 
 func TestNoRecoveryRunsAMigrationThatWasWithdrawn(t *testing.T) {

@@ -106,20 +106,21 @@ func (j *Janitor) buryHere(ctx context.Context, b deletionNotice) (rpc.None, err
 	if !ok || b.Tombstone == nil {
 		return rpc.None{}, nil
 	}
-	needed := !b.Saved && j.backedUp()
-	if proof.ByTombstone(b.Tombstone, &s.Config, s.Replica) != proof.Destroy || needed && !s.Config.Deleted {
-		j.Doubt(b.Group) // by when it may have applied the tombstone
+	if proof.ByTombstone(b.Tombstone, &s.Config, s.Replica) != proof.Destroy {
+		j.Doubt(b.Group)
 		return rpc.None{}, nil
-	} else if needed {
+	} else if !b.Saved && j.keepsForBackup(b.Tombstone, &s) {
 		return rpc.None{}, j.Host.SetAside(ctx, b.Group, s.Replica, datadir.Unsaved)
 	}
 	return rpc.None{}, j.Host.Destroy(ctx, b.Group, s.Replica, s.Config.Rescue.Count)
 }
 
-// backedUp reports whether the backup may need the replicas that have applied their tombstone. Others lack its writes.
-func (j *Janitor) backedUp() bool {
+// keepsForBackup reports whether the backup may need a replica: it is on, and the replica's log reaches the tombstone.
+// A majority's does, whether or not they have heard of its commit.
+func (j *Janitor) keepsForBackup(tombstone *multiraft.Config, s *multiraft.Status) bool {
 	v := j.members.View()
-	return v != nil && v.Backup.Archive != ""
+	return v != nil && v.Backup.Archive != "" && (s.Config.Deleted ||
+		s.LastIndex >= tombstone.Index && !tombstone.Lineage().Contradicts(s.Config.Lineage(), s.LastIndex, s.LastTerm))
 }
 
 // Deleted turns a group's tombstone into ErrNotFound, which only the directory can prove.

@@ -103,6 +103,13 @@ func (b *Backup) History(ctx context.Context, name string) (History, error) {
 	if err != nil || len(all) == 0 {
 		return history, errors.Join(unreadable(err), missing)
 	}
+	own := r.Group
+	if missing != nil {
+		_, err := b.choose(ctx, a, backup.Database{Name: name}, backup.At{}, time.Time{})
+		if gap, ok := errors.AsType[*backup.Gap](err); err == nil || ok && !gap.Namesake {
+			own = all[len(all)-1].Group
+		}
+	}
 	for _, h := range all {
 		for _, saved := range h.Ranges() {
 			if h.Group == r.Group && saved.To.Reaches(now.Head) && now.Head != (backup.Point{}) {
@@ -110,7 +117,7 @@ func (b *Backup) History(ctx context.Context, name string) (History, error) {
 			}
 			to := h.Mark(saved.To)
 			history.Ranges = append(history.Ranges, Range{h.Mark(saved.From), to})
-			if h.Group == r.Group || missing != nil {
+			if h.Group == own {
 				history.Saved = to.Time
 				if missing != nil || now.Enough && saved.To.Reaches(now.Head) {
 					history.Bookmark = to.Bookmark

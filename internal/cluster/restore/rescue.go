@@ -77,10 +77,11 @@ func (c *consultation) tenant(ctx context.Context, a *reader, name string, group
 // savedOf returns what the lives of a name say of one of its groups.
 func savedOf(group uint64, lives []*backup.Life, erased map[uint64]bool) (saved rescue.Saved) {
 	var last *backup.Life // of the group and those that rescues have made from it
+	lineage := map[uint64]bool{group: true}
 	for _, l := range lives {
 		switch {
-		case l.Group == group || l.Settings.Origin.Group == group:
-			last, group = l, l.Group
+		case lineage[l.Group] || lineage[l.Settings.Origin.Group]:
+			last, group, lineage[l.Group] = l, l.Group, true
 		case last != nil && last.Described && l.Described && l.Settings.Origin.Group == 0:
 			saved.Deleted = true // or the name would not have been free
 			continue
