@@ -149,6 +149,10 @@ func (x *executor) admit(verb sqlite.Verb, script []byte) (run bool, _ error) {
 	if !listed {
 		t = transitions[s.ended][onOther]
 	}
+	// If this call's answer is lost, its client hears that the transaction changed nothing, and sends all of it again.
+	if t.runs && x.refusedOne && (s.ended == lost || s.ended == over) {
+		t = refuses(errTransactionLost, lost)
+	}
 	if t.next != s.ended {
 		s.ended, s.mark = t.next, unmarked
 	}

@@ -443,6 +443,7 @@ func (x *executor) batch(steps []hrana.Step) {
 		inTxn = inTxn && !x.autocommit() // only the last step counts: a RELEASE may have committed
 		if x.at.step = i + 1; steps[i].Cond.Holds(outcomes, x.autocommit()) {
 			before := x.stream.ended
+			x.refusedOne = x.refusedOne && i < x.steps
 			x.partly = x.conn.Commits() != x.commitsBefore
 			if outcomes = append(outcomes, x.step(&steps[i].Stmt)); i >= x.steps {
 				x.stream.ended = before // the application has not gone on

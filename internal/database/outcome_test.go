@@ -179,7 +179,7 @@ func TestTheCallThatCommittedAndClosedGetsItsResultAgain(t *testing.T) {
 }
 
 func TestACommitWithAnUnknownOutcomeIsSettledByTheNextLeader(t *testing.T) {
-	for applied, want := range map[bool]string{true: "ok 1,2", false: "NOT_APPLIED 1"} {
+	for applied, want := range map[bool]string{true: "ok 1,2", false: "NOT_APPLIED NOT_APPLIED"} {
 		h := withTable(t, Options{})
 		a := h.begin()
 		h.set(func() { h.paused = true })

@@ -21,7 +21,7 @@ var ErrBeginsInVain = &sqlite.Error{Code: "SQLITE_MISUSE",
 func errSetsInVain(setting sqlite.Setting) error {
 	return &sqlite.Error{Code: ErrBeginsInVain.Code, Message: fmt.Sprintf(
 		"%s would end with its stream, before the statements that it is meant for. Send them together in one script, or "+
-			`use migrate(); give drizzle-kit dialect "turso": see Upgrade steps in CHANGELOG.md`, setting)}
+			`use migrate() of @libsql/client; give drizzle-kit dialect "turso": see Upgrade steps in CHANGELOG.md`, setting)}
 }
 
 // lastMark ends the body of a Socket call after which its stream is closed.
@@ -40,7 +40,9 @@ func (i *Intent) followSettings(verb sqlite.Verb, head []byte) {
 	for n, setting := range sqlite.Settings {
 		switch setting.BearingOf(verb, head) {
 		case sqlite.Sets:
-			i.unused[n] = i.at
+			if !i.open || !i.MayChange { // amid a transaction's work it is meant for no later one
+				i.unused[n] = i.at
+			}
 		case sqlite.Settles:
 			i.unused[n] = position{}
 		}

@@ -67,7 +67,7 @@ func (cl *client) checkIdleTransaction(t *testing.T) {
 		c, _ := cl.run(db, "once", "INSERT INTO t VALUES ('waited')")
 		return c.Outcome == ok
 	})
-	for _, sql := range []string{"INSERT INTO t VALUES ('late')", "COMMIT", "SELECT 1"} {
+	for _, sql := range []string{"INSERT INTO t VALUES ('late')", "SELECT 1", "COMMIT", "COMMIT"} {
 		c := &call{DB: db}
 		if baton = cl.pipeline(c, admin, "", baton, execute(sql)).baton; c.Outcome != refused {
 			t.Errorf("VIOLATION %s in a transaction that was rolled back gets %s", sql, c.Received)
