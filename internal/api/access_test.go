@@ -48,6 +48,7 @@ func (f *fixture) hold(route, token string) heldRequest {
 
 // status is zero if the handler has panicked, as most do once they get to the fake cluster.
 func (h heldRequest) status() int {
+	h.SetReadDeadline(time.Now().Add(20 * time.Second))
 	response, err := http.ReadResponse(h.Reader, nil)
 	if err != nil {
 		return 0

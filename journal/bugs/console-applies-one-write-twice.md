@@ -19,6 +19,6 @@ Status: fixed
 | Old, cut or misspelt figures | | Values are spelt as in the shell. Lists are refreshed or dated, and say what they lack. A verdict stands for 4 s of silence |
 | A look at a schema was billed | It was an ordinary call | It is marked, and read-only |
 
-**Test.** `TestAnActionHappensOnceAndToWhatWasShown`, `TestTheQueryBoxCommitsNoPartOfATransaction` and `TestWhatTheConsoleShowsIsTrue` in `test/console`.
+**Test.** `TestAnActionHappensOnceAndToWhatWasShown`, `TestTheQueryBoxCommitsNoPartOfATransaction` and `TestWhatTheConsoleShowsIsTrue` in `test/console`. Queries, a transaction and six actions also ran once through HAProxy with TLS, in turn at three nodes.
 
 **Cost.** A write from the query box takes two calls, and one that fails is undone whole, even with `OR FAIL`. An open database's page asks for its description every 2 s.

@@ -16,3 +16,11 @@ cell is away would serve no tenant. So for SQL any half will do. It is wrong onl
 
 **Proof of the secret.** A lone restored node cannot know of a revocation, whatever it asks. But whoever may rescue it has the secret, from which the revoked token was made.
 The challenge is the deadline that those requests already carry, so the proof needs no state and lasts 10 s.
+
+**What it costs.** Three nodes and 48 clients shared four CPUs of a busy machine, and inserted single rows into 16 databases, unevenly, for 6 s. Runs alternated, and every acknowledged row was there.
+The new build had other fixes too. The noise hides any difference under a factor of two.
+
+| Inserts a second | e1b777e9 | With these checks and the new audit log |
+|---|---|---|
+| With databases' tokens | 4,060, 2,938, 1,605 | 2,293, 3,122, 2,203 |
+| With an admin token | 1,903, 2,630, 2,971 | 2,872, 1,437, 2,865 |
