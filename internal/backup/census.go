@@ -25,16 +25,23 @@ type Census struct {
 	listed  map[digest]Database
 }
 
-// listed returns the databases that some lists have, in the order of [Archive.Lists].
-func (a Catalog) listed(lists []*List) map[digest]Database {
-	listed := map[digest]Database{}
+// InForce returns the databases that some lists have, in the order of [Archive.Lists].
+func InForce(lists []*List) (all []Listed) {
 	for i, l := range lists {
 		for _, db := range l.Databases {
 			// A shard that has been split, or rescued, leaves its last list behind.
 			if !slices.ContainsFunc(lists[:i], func(newer *List) bool { return newer.Covers(db) }) {
-				listed[a.nameDigest(db.Name)] = db.Database
+				all = append(all, db)
 			}
 		}
+	}
+	return all
+}
+
+func (a Catalog) listed(lists []*List) map[digest]Database {
+	listed := map[digest]Database{}
+	for _, db := range InForce(lists) {
+		listed[a.nameDigest(db.Name)] = db.Database
 	}
 	return listed
 }
@@ -52,8 +59,8 @@ func (a Catalog) names(ctx context.Context) (map[digest]bool, error) {
 }
 
 // Census is of a time, or of the end if that is zero, given the lists of that time. A list is saved later than what it
-// tells of, so it only shows that a database had begun.
-func (a Catalog) Census(ctx context.Context, lists []*List, by time.Time, packs *PackView) (*Census, error) {
+// tells of, so it only shows that a database had begun. It leaves some names out.
+func (a Catalog) Census(ctx context.Context, lists []*List, by time.Time, packs *PackView, except ...string) (*Census, error) {
 	c := &Census{archive: a, at: At{Time: by}, packs: packs, listed: a.listed(lists)}
 	names, err := a.names(ctx)
 	if err == nil {
@@ -69,6 +76,9 @@ func (a Catalog) Census(ctx context.Context, lists []*List, by time.Time, packs 
 		if names[name] = true; c.erased[db.Group] {
 			delete(c.listed, name)
 		}
+	}
+	for _, name := range except {
+		delete(names, a.nameDigest(name))
 	}
 	var mu sync.Mutex
 	g, ctx := errgroup.WithContext(ctx)
@@ -94,6 +104,8 @@ func (a Catalog) Census(ctx context.Context, lists []*List, by time.Time, packs 
 // A Holding says what had a name at the time of a census.
 type Holding struct {
 	Name string
+	// Listed is the group that the lists of that time have for it, or zero.
+	Listed uint64
 	// Lives are the one that had it, and all since. There is none if that may be one which was not saved by then.
 	Lives []*Life
 	// Gap says why there is none, or else that the first may lack writes. It is nil if neither is so.
@@ -129,11 +141,11 @@ func (c *Census) find(ctx context.Context, d digest, name string) (*Holding, err
 	case first >= 0:
 		lives = lives[first:]
 	case len(lives) == 0 || lives[len(lives)-1].Ending != Rescued:
-		return &Holding{Name: name, Gap: &Gap{Name: name}}, nil
+		return &Holding{Name: name, Listed: listed, Gap: &Gap{Name: name}}, nil
 	}
 	i, gap := holder(lives, c.at)
 	l, last := lives[i], i+1 == len(lives)
-	h := &Holding{l.Name, lives[i:], gap}
+	h := &Holding{l.Name, listed, lives[i:], gap}
 	// An end without a reason may be a rescue's too, for as long as no list has followed it.
 	rescued := !last && lives[i+1].Succeeds(l) || last && (l.Ending == Rescued || l.Ending == "" && l.Group == listed)
 	switch {

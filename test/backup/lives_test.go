@@ -220,3 +220,26 @@ func TestANamesakeDoesNotStandInForADatabaseThatWasNeverSaved(t *testing.T) {
 	s.want(1, "NOT_RESTORABLE", "db undelete acme")
 	s.wantExport("acme", -1)
 }
+
+func TestARescueBringsBackADatabaseThatOnlyTheBackupKnows(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.start()
+	root, err := s.node().Describe("_root")
+	s.must(err)
+	survivor := s.Node(root.Replicas[0].Node)
+	survivor.Stop()
+	s.create("acme")
+	s.exec("acme", insert)
+	s.want(0, "", "db limit acme 50MiB")
+	s.bookmark("acme")
+	var lost []string
+	for _, n := range s.Others(survivor) {
+		lost = append(lost, n.Name)
+	}
+	harness.Kill(s.Others(survivor)...)
+	survivor.Start()
+	s.awaitOutput("Rescued 1 of 1", "db rescue --all --accept-data-loss --lost-are-off --lost "+strings.Join(lost, ","))
+	s.wantRows("acme", 1)
+	s.wantLimit("acme", 50<<20)
+}

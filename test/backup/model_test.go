@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -135,14 +136,7 @@ func (m *model) write(name string, db state) {
 }
 
 func (m *model) powerLoss() {
-	running := slices.DeleteFunc(slices.Clone(m.Nodes), func(n *harness.Node) bool { return !n.Running() })
-	harness.Kill(running...)
-	for _, n := range running {
-		n.Start()
-	}
-	for _, n := range running {
-		n.WaitReady()
-	}
+	m.restart(harness.Kill)
 	if !m.away {
 		m.awaitSaved()
 	}
@@ -162,7 +156,17 @@ func (m *model) rescue() {
 	m.endOutage()
 	m.log("rescue")
 	harness.Kill(m.Nodes[1:]...)
-	m.awaitOutput("Rescued ", rescueAll)
+	for _, n := range m.Nodes[1:] {
+		n.Wipe()
+		n.Start()
+	}
+	m.Eventually("all is rescued", func() error {
+		if code, out := m.try("db rescue --all --accept-data-loss"); code != 0 {
+			return errors.New(out)
+		}
+		return nil
+	})
+	m.WaitReady()
 	m.rescued = true
 	m.awaitSaved()
 	m.doubtMoments()

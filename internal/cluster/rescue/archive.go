@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
@@ -38,6 +41,8 @@ const WithoutBackup Option = 1
 type Archive interface {
 	// Consult returns a function that says what had been saved of the root or a tenant by the call, or later.
 	Consult() func(ctx context.Context, name string, group uint64) (Saved, error)
+	// Claims returns the databases that had a name in a shard when it was last saved, but for some known groups.
+	Claims(ctx context.Context, s topology.Shard, known map[uint64]bool) ([]directory.Claim, error)
 	// Fetch lends use a tenant's file at an entry, or if that is lost at the last before it that is not, and says
 	// which. The error is multiraft.ErrDamaged if there is none.
 	Fetch(ctx context.Context, name string, at membership.Origin, use func(*io.SectionReader, membership.Origin) error) error
@@ -73,8 +78,7 @@ func (r *rescue) consult(ctx context.Context, p *target) (err error) {
 	asking, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
 	if p.saved, err = r.savedOf(asking, p.name, p.Group); err != nil {
-		err := fmt.Errorf("%w: the backup may have later changes, and cannot be read (%v); mend that, "+
-			"or give them up with --without-backup", outcome.ErrRefused, err)
+		err := silentArchive(err)
 		r.archiveFailed.Store(&err)
 		return err
 	}
@@ -87,6 +91,81 @@ func (r *rescue) consult(ctx context.Context, p *target) (err error) {
 	r.Log.Warn("the backup knows that a database was deleted, so it is not rescued", "database", p.name)
 	_, err = r.janitor.Bury(ctx, p.name, p.Route, nil, "")
 	return cmp.Or(systemsql.Harmless(err), outcome.NoDatabase(p.name))
+}
+
+func silentArchive(why error) error {
+	return fmt.Errorf("%w: the backup may have later changes, and cannot be read (%v); mend that, "+
+		"or give them up with --without-backup", outcome.ErrRefused, why)
+}
+
+// withSaved adds to the claims on a shard's names the databases that only the backup knows.
+func (r *rescue) withSaved(ctx context.Context, s topology.Shard, listed []directory.Entry, claims []directory.Claim) (
+	[]directory.Claim, error) {
+	if r.savedOf == nil {
+		return claims, nil
+	}
+	known := map[uint64]bool{}
+	for _, e := range listed {
+		known[e.Group] = true
+	}
+	for _, c := range claims {
+		known[c.Group] = true
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*archivePatience) // it may be asked about thousands
+	defer cancel()
+	saved, err := r.archive.Claims(ctx, s, known)
+	if err != nil {
+		return nil, silentArchive(err)
+	}
+	for i := range saved {
+		if saved[i].Nodes = r.lost; len(r.lost) == 0 { // no node has it, so any is a fair hint
+			saved[i].Nodes = s.Nodes
+		}
+	}
+	return append(claims, saved...), nil
+}
+
+// fencesAllOf reports whether the rescue gives up every replica that a group may still have. A disk that has only
+// been unmounted could return and serve, unless some copy names it or its node is lost.
+func (r *rescue) fencesAllOf(p *target) bool {
+	return p.Config != nil || !slices.ContainsFunc(p.Nodes, func(node string) bool {
+		return !slices.Contains(r.lost, node) && !r.members.View().GivenUp(node)
+	})
+}
+
+// foundWithoutCopy makes a tenant's successor from the backup alone.
+func (r *rescue) foundWithoutCopy(ctx context.Context, q founding) (successor, error) {
+	v := r.members.View()
+	nodes := slices.DeleteFunc(slices.Clone(r.roll.Answering()), func(node string) bool {
+		return v.Node(node) == nil || v.Node(node).State != topology.Active
+	})
+	if len(nodes) == 0 || !v.Allows(format.Third) { // a node of release 0.1.0 would make an empty one
+		nodes = []string{r.Self.Name}
+	}
+	next, err := callFound.Call(ctx, r.Peers, nodes[q.Group%uint64(len(nodes))], q)
+	if errors.Is(err, multiraft.ErrDamaged) {
+		err = r.noSource(&target{name: q.Config.Name})
+	}
+	return next, err
+}
+
+// foundOnlyFromArchive is the other node's side of that.
+func (op *Operator) foundOnlyFromArchive(ctx context.Context, q founding, c multiraft.Config) error {
+	q.Saved.update(&c.Settings)
+	if done, err := op.foundFromArchive(ctx, q, c); done {
+		return err
+	}
+	return multiraft.ErrDamaged
+}
+
+// update gives a copy's settings those that the backup has later versions of.
+func (s *Saved) update(settings *multiraft.Settings) {
+	if s.SuspensionVersion > settings.SuspensionVersion {
+		settings.Suspension, settings.SuspensionVersion = s.Suspension, s.SuspensionVersion
+	}
+	if s.MaxSizeVersion > settings.MaxSizeVersion || settings.MaxSizeVersion == 0 && settings.MaxSize == 0 {
+		settings.MaxSize, settings.MaxSizeVersion = s.MaxSize, s.MaxSizeVersion // a fork begins with a limit
+	}
 }
 
 // passes reports whether the backup has an entry that a copy lacks, given the copy's last.

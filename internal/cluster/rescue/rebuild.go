@@ -24,6 +24,9 @@ func (r *rescue) rebuild(ctx context.Context, old topology.Shard, next topology.
 		return err
 	}
 	claims, err := r.claims(ctx, old)
+	if err == nil {
+		claims, err = r.withSaved(ctx, old, listed, claims)
+	}
 	if err != nil {
 		return err
 	}

@@ -121,7 +121,7 @@ func (op *Operator) seal(ctx context.Context, group uint64) error {
 }
 
 // usable returns the sources that a group may go on from, the furthest first, or why there is none. A part
-// of the directory can do without.
+// of the directory can do without, and so can a tenant that the backup has.
 func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]source, error) {
 	slices.SortFunc(sources, func(a, b source) int {
 		return cmp.Or(proof.Further(b.Copy, a.Copy), cmp.Compare(a.Node, b.Node))
@@ -158,7 +158,7 @@ func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]sou
 }
 
 func (r *rescue) noSource(p *target) error {
-	if r.from == "" && topology.IsSystem(p.name) && p.name != topology.RootName {
+	if p.saved.At.Group != 0 || r.from == "" && topology.IsSystem(p.name) && p.name != topology.RootName {
 		return nil
 	}
 	return fmt.Errorf("%w: no node has a sound replica of %q, in service or set aside; "+
@@ -170,7 +170,7 @@ type founding struct {
 	Group uint64
 	// Config has the name and settings. Those that a tenant chooses are taken from the copy.
 	Config multiraft.Config
-	// Copy is the ID of the set-aside copy that it begins as. Without one it is empty.
+	// Copy is the ID of the set-aside copy that it begins as. Without one a shard is empty, and a tenant as Saved.
 	Copy    string
 	History []membership.TermStart
 	Saved   Saved
@@ -200,7 +200,9 @@ func (r *rescue) found(ctx context.Context, p *target, sources []source, q found
 	if err := r.noSource(p); err != nil {
 		return successor{}, err
 	}
-	q.Group, q.Copy = remote.NewID(), ""
+	if q.Group, q.Copy = remote.NewID(), ""; !topology.IsSystem(p.name) {
+		return r.foundWithoutCopy(ctx, q)
+	}
 	return r.foundHere(ctx, q)
 }
 
@@ -208,7 +210,9 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 	next, c := successor{Group: q.Group, Node: op.Self.Name}, q.Config
 	c.Members = []multiraft.Member{{Replica: 1, Node: op.Self.Name, Incarnation: op.Host.Incarnation()}}
 	defer op.janitor.CheckLater(q.Group) // if the rescue dies, nobody else knows of this replica
-	if q.Copy == "" {
+	if q.Copy == "" && !c.System() {
+		return next, op.foundOnlyFromArchive(ctx, q, c)
+	} else if q.Copy == "" {
 		return next, op.Host.Found(ctx, q.Group, c, nil, true)
 	}
 	if err := op.rebuilds.Take(ctx); err != nil {
@@ -231,12 +235,7 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 	}
 	err = op.shelf.Rebuild(copies[i], q.History, func(file *io.SectionReader, settings multiraft.Settings) error {
 		settings.NotBefore, settings.Serial = c.Settings.NotBefore, c.Settings.Serial
-		if q.Saved.SuspensionVersion > settings.SuspensionVersion {
-			settings.Suspension, settings.SuspensionVersion = q.Saved.Suspension, q.Saved.SuspensionVersion
-		}
-		if q.Saved.MaxSizeVersion > settings.MaxSizeVersion {
-			settings.MaxSize, settings.MaxSizeVersion = q.Saved.MaxSize, q.Saved.MaxSizeVersion
-		}
+		q.Saved.update(&settings)
 		c.Settings, next.Want = settings, s.Config.Want
 		if done, err := op.foundFromArchive(ctx, q, c); done {
 			return err

@@ -20,7 +20,7 @@ import (
 )
 
 var errStartedEmpty = errors.New("no replica was left of this part of the directory, so it has " +
-	"started empty; the databases that still have a copy are listed again, and the others are " +
+	"started empty; the databases that a node or the backup has are listed again, and the others are " +
 	"not, but 'flotilla salvage' can read them from the lost disks")
 
 // succeed ends a group, puts a successor in its place, and returns the node of that.

@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
@@ -98,6 +102,54 @@ func savedOf(group uint64, lives []*backup.Life, erased map[uint64]bool) (saved 
 	}
 	saved.Deleted = saved.Deleted || erased[group]
 	return saved
+}
+
+// Claims implements [rescue.Archive].
+func (b *Backup) Claims(ctx context.Context, s topology.Shard, known map[uint64]bool) ([]directory.Claim, error) {
+	if to := b.View().Backup; to.Archive == "" || to.Conflict != "" {
+		return nil, nil
+	}
+	within := func(name string) bool { return s.From <= topology.Hash(name) && topology.Hash(name) < s.To }
+	census, err := b.census(ctx, func(db backup.Database) bool { return within(db.Name) && !known[db.Group] })
+	if err != nil {
+		return nil, err
+	}
+	claims := make([]directory.Claim, len(census.Names))
+	err = work.Parallel(census.Names, maxRestores, func(i int, name string) error {
+		h, err := census.Holding(ctx, name)
+		if err != nil || !within(name) {
+			return err
+		}
+		c := &claims[i]
+		if c.Name, c.Group = name, h.Listed; len(h.Lives) > 0 {
+			l := h.Lives[0]
+			c.Group, c.Origin, c.Serial, c.NotBefore = l.Group, l.Settings.Origin.Group, l.Settings.Serial, l.Settings.NotBefore
+		}
+		return nil
+	})
+	// The rescue of a known group finds its successors by itself.
+	return slices.DeleteFunc(claims, func(c directory.Claim) bool { return c.Group == 0 || known[c.Group] || known[c.Origin] }), err
+}
+
+// census is that of the cluster's own archive, at its end. Of the databases that its lists have, it covers only some.
+func (b *Backup) census(ctx context.Context, covers func(backup.Database) bool) (*backup.Census, error) {
+	soon, cancel := context.WithTimeout(ctx, 6*env.Patience) // a store that hangs shows here
+	defer cancel()
+	a, err := b.open(soon)
+	if err != nil {
+		return nil, err
+	}
+	lists, err := a.Lists(soon, time.Time{})
+	if unlessDamaged(err) != nil {
+		return nil, err
+	}
+	var except []string
+	for _, db := range backup.InForce(lists) {
+		if !covers(db.Database) {
+			except = append(except, db.Name)
+		}
+	}
+	return a.Census(ctx, lists, time.Time{}, new(backup.PackView), except...)
 }
 
 // Fetch implements [rescue.Archive].
