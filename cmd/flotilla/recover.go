@@ -90,7 +90,7 @@ func (r *remote) showRecovery(recovery restore.Recovery) error {
 		if db.Problem != "" {
 			problems = append(problems, where+": "+db.Problem)
 		} else if db.NeedsTokens {
-			problems = append(problems, db.Name+" needs new tokens, since it was deleted later")
+			problems = append(problems, db.Name+" needs new tokens, since a later deletion or revocation ended them")
 		}
 	}
 	text := fmt.Sprintf("Recovered %s of %s from %s.", formatCount(made), plural(recovery.Total, "database"), recovery.From)

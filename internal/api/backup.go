@@ -63,9 +63,16 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 }
 
 // accessSaved is for requests that take access away.
-func (b backups) accessSaved(r *http.Request) bool {
-	told := b.OutdateFormer(r.Context())
-	return b.AwaitSaved(r.Context(), r.PathValue("database")) && told
+func (b backups) accessSaved(r *http.Request) error {
+	untold := b.OutdateFormer(r.Context())
+	return cmp.Or(b.save(r, r.PathValue("database")), untold)
+}
+
+func (b backups) save(r *http.Request, name string) error {
+	if b.AwaitSaved(r.Context(), name) {
+		return nil
+	}
+	return errors.New("not in the backup yet, so a recovery would undo it until `flotilla backup status` is ok again")
 }
 
 // saveRestriction has its say in an endpoint of the migrations, if that keeps one from running.
@@ -73,19 +80,21 @@ func (b backups) saveRestriction(pattern string, serve Endpoint) Endpoint {
 	if b.Backup == nil || pattern != "DELETE /v1/migrations/{name}" && pattern != "PUT /v1/databases/{database}/hold" {
 		return serve
 	}
-	return thenSave(serve, func(r *http.Request) bool { return b.AwaitSaved(r.Context(), "") })
+	return thenSave(serve, func(r *http.Request) error { return b.save(r, "") })
 }
 
 // thenSave is for requests that a recovery must not undo. It answers once the change is saved, or else with a warning.
-func thenSave(serve Endpoint, save func(*http.Request) bool) Endpoint {
+func thenSave(serve Endpoint, save func(*http.Request) error) Endpoint {
 	return func(r *http.Request) (int, any, error) {
 		status, answer, err := serve(r)
-		mayBeInForce := err == nil || errors.Is(err, cluster.ErrUnknown)
-		if !mayBeInForce || save(r) || err != nil {
+		var unsaved error
+		if err == nil || errors.Is(err, cluster.ErrUnknown) { // it may be in force
+			unsaved = save(r)
+		}
+		if unsaved == nil || err != nil {
 			return status, answer, err
 		}
-		fields := map[string]any{"warning": "this is in force, but not in the backup yet, so a recovery would undo it " +
-			"until `flotilla backup status` is ok again"}
+		fields := map[string]any{"warning": "this is in force, but " + unsaved.Error()}
 		text, err := json.Marshal(answer)
 		return status, fields, errors.Join(err, json.Unmarshal(text, &fields))
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -77,6 +78,7 @@ func TestAnArchiveThatWasLeftHearsOfARevocation(t *testing.T) {
 	s.create("acme")
 	token := s.token("acme")
 	s.start()
+	first := s.awaitSaved().Archive
 	s.want(0, "", "backup stop")
 	spare := s.sibling()
 	spare.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
@@ -85,6 +87,32 @@ func TestAnArchiveThatWasLeftHearsOfARevocation(t *testing.T) {
 	spare = spare.destroy()
 	spare.want(3, "every database needs new tokens", "backup recover --from", s.bucket.URL)
 	spare.wantAccess("acme", token, false)
+
+	s.holdUploads("/db/") // so that the next archive has only its lists
+	s.must(s.node().Admin(http.MethodPut, "/v1/backup", map[string]string{"url": s.bucket.URL}, nil))
+	s.revoke(s.token("acme"))
+	spare = spare.destroy()
+	spare.want(3, "needs new", "backup recover --from", first)
+	spare.wantAccess("acme", token, false)
+}
+
+func TestARehearsalEndsNoToken(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("deleted", "revoked")
+	deleted, revoked := s.token("deleted"), s.token("revoked")
+	s.start()
+	first, spare := s.awaitSaved().Archive, s.sibling()
+	spare.want(0, "", "backup recover --from", first)
+	spare.start()
+	spare.must(spare.node().Delete("deleted"))
+	spare.want(0, "", "db revoke revoked")
+	s.exec("revoked", insert)
+	s.bookmark("revoked")
+	spare = spare.destroy()
+	spare.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	spare.wantAccess("deleted", deleted, true)
+	spare.wantAccess("revoked", revoked, true)
 }
 
 func TestARecoveryTakesAGroupThatNoListHasYet(t *testing.T) {

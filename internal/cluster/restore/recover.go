@@ -51,7 +51,7 @@ type Recovered struct {
 	*backup.Mark
 	// Problem is empty if it is as the archive last had it, by this run or an earlier one.
 	Problem string `json:"problem,omitempty"`
-	// NeedsTokens says that its tokens had ended with its deletion, after the time that is recovered.
+	// NeedsTokens says that its tokens had ended after the time that is recovered, as by its deletion.
 	NeedsTokens bool `json:"needs_tokens,omitempty"`
 }
 
@@ -69,6 +69,8 @@ type recovery struct {
 	// keepsTokens is false if it is not known which were revoked.
 	keepsTokens bool
 	sequels     []sequel
+	// outdated says that the cluster has revoked tokens since it left the archive.
+	outdated bool
 
 	mu sync.Mutex
 	Recovery
@@ -292,6 +294,8 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 	settings, err := r.latestSettings(ctx, holding.Lives)
 	if errors.Is(err, backup.ErrDamaged) {
 		result.Problem = "its settings are lost, so it needs new tokens and its limit"
+	} else if err == errMissed {
+		result.Problem = cmp.Or(result.Problem, err.Error())
 	} else if err != nil {
 		return result, unreadable(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,33 +35,50 @@ type sequel struct {
 	lists []*backup.List
 	// own says that the same cluster has written it. Another may be one that has recovered it.
 	own bool
+	// outdated says that it has missed a revocation itself.
+	outdated bool
 }
 
-// findSequels also reports whether the cluster has revoked tokens which none of them may tell of.
-func (r *recovery) findSequels(ctx context.Context) (missed bool, _ error) {
+// findSequels also reports whether the cluster has revoked tokens which none of their lists may tell of.
+func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (missed bool, _ error) {
 	later, err := r.from.Later(ctx, r.o.Secret, r.View().Backup.Archive)
 	if err != nil {
 		return false, err
 	}
-	last := r.from.Archive
+	if r.outdated, err = r.from.Outdated(ctx); err != nil || len(later) == 0 {
+		return r.outdated, err
+	}
+	view, err := r.from.packs.View(ctx, r.listed)
+	if err != nil {
+		return false, err
+	}
+	last, missed := r.from.Archive, r.outdated
 	for _, a := range later {
 		s := sequel{Catalog: a.Catalog()}
 		if s.lists, err = a.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
 			return false, err
 		}
-		if s.own, err = s.SameCluster(ctx, last); err != nil {
+		if s.own, err = s.SameCluster(ctx, last); err == nil {
+			s.outdated, err = s.Outdated(ctx)
+		}
+		if err != nil {
 			return false, err
 		} else if s.own && rootParts(s.lists) != nil {
-			last = a
+			last, missed = a, s.outdated
 		}
-		r.sequels = append(r.sequels, s)
+		began := a.Started.UnixMicro()
+		rehearsal := slices.ContainsFunc(latest, func(l *backup.List) bool { return l.Time > began }) ||
+			slices.ContainsFunc(view.Packs, func(p *backup.Pack) bool { return p.Time > began })
+		if s.own || !rehearsal { // which ran beside the cluster, and not in its place
+			r.sequels = append(r.sequels, s)
+		}
 	}
-	return last.Catalog().Outdated(ctx)
+	return missed, nil
 }
 
 // installRevocations takes the latest, even for an earlier time, so that no token comes back to life.
 func (r *recovery) installRevocations(ctx context.Context, latest []*backup.List) error {
-	missed, err := r.findSequels(ctx)
+	missed, err := r.findSequels(ctx, latest)
 	if err != nil {
 		return unreadable(err)
 	}
@@ -89,10 +107,13 @@ func (r *recovery) installRevocations(ctx context.Context, latest []*backup.List
 	return err
 }
 
+var errMissed = errors.New("its tokens may have been revoked since, so it needs new ones; repeat any suspension")
+
 // latestSettings follows the first of a name's lives to the end. Their NotBefore is zero if its tokens have ended with
-// a deletion. The error is backup.ErrDamaged if they cannot be told.
+// a deletion. The error is backup.ErrDamaged if they cannot be told, and errMissed comes with those that may be outdated.
 func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (multiraft.Settings, error) {
 	l, ended, err := followLives(lives[0], lives)
+	outdated := r.outdated
 	for _, s := range r.sequels {
 		if err != nil {
 			break
@@ -105,20 +126,22 @@ func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (mu
 			ended = ended || s.own && s.lacks(l.Name)
 		case s.own:
 			l, ended, err = followLives(l, lives)
-		default: // epochs only rise
-			last := lives[len(lives)-1]
-			ended = ended || last.Settings.NotBefore > l.Settings.NotBefore ||
-				last.Settings.NotBefore == l.Settings.NotBefore && last.Ending == backup.Deleted
+			outdated = s.outdated
+		default: // epochs only rise. A deletion there may be no more than the end of a rehearsal.
+			ended = ended || lives[len(lives)-1].Settings.NotBefore > l.Settings.NotBefore
 		}
 	}
 	if err != nil {
 		return multiraft.Settings{}, err
 	}
 	settings := l.Settings
-	if ended {
+	if ended || outdated {
 		settings.NotBefore = 0
 	}
-	return settings, nil
+	if !ended && outdated && r.keepsTokens { // or else that is said of all
+		err = errMissed
+	}
+	return settings, err
 }
 
 // followLives returns the last of some lives that is l or continues it, and whether that has been deleted.
@@ -145,17 +168,18 @@ func (s sequel) lacks(name string) bool {
 	return i >= 0 && !slices.ContainsFunc(s.lists[i].Databases, func(db backup.Listed) bool { return db.Name == name })
 }
 
-// OutdateFormer tells the archives that the cluster has left that they have missed a revocation. It reports whether all
+// OutdateFormer tells the archives that the cluster has left that they have missed a revocation. It fails unless all
 // know that by now.
-func (b *Backup) OutdateFormer(ctx context.Context) bool {
+func (b *Backup) OutdateFormer(ctx context.Context) error {
 	if b.Check() != nil || len(b.View().Former) == 0 {
-		return true
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, savePatience)
 	defer cancel()
 	return work.Parallel(b.View().Former, nodesAtOnce, func(_ int, former topology.Former) error {
 		if err := b.outdate(ctx, former.Archive); err != nil && time.Now().Unix() < former.Until {
-			return err
+			return fmt.Errorf("the former archive %s cannot be told so, and a recovery from that one would undo it; "+
+				"the nodes try until %s", former.Archive, time.Unix(former.Until, 0).UTC().Format(time.DateOnly))
 		}
 		forgetting, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
@@ -164,7 +188,7 @@ func (b *Backup) OutdateFormer(ctx context.Context) bool {
 			return nil
 		})
 		return nil
-	}) == nil
+	})
 }
 
 func (b *Backup) outdate(ctx context.Context, archive string) error {
