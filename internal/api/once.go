@@ -1,30 +1,34 @@
 package api
 
 import (
-	"cmp"
 	"crypto/rand"
 	"net/http"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // A browser sends a POST again, unknown to its page, if a connection that it has used before closes without an answer.
-// So a write of its that could have an Idempotency-Key, and has none, is redirected to a URL that has one.
+// So a write of its outside a transaction that has no Idempotency-Key is redirected to a URL with one.
 
 const keyParameter = "idempotency_key"
 
 func keyOf(r *http.Request) string {
-	return cmp.Or(r.Header.Get("Idempotency-Key"), r.URL.Query().Get(keyParameter))
+	if key := r.URL.Query().Get(keyParameter); key != "" {
+		return database.StreamKey(key)
+	}
+	return r.Header.Get("Idempotency-Key")
 }
 
 // redirectToKey reports whether it has answered the call so.
-func redirectToKey(w http.ResponseWriter, r *http.Request, x *admission.Exchange) bool {
+func (s *Server) redirectToKey(w http.ResponseWriter, r *http.Request, x *admission.Exchange) bool {
 	if x.Key != "" || x.Grant.ReadOnly() || r.Header["Origin"] == nil || !strings.HasPrefix(r.UserAgent(), "Mozilla/") {
 		return false
 	}
-	if intent := (&database.Call{Kind: x.Kind, Body: x.Body}).Intent(); !intent.MayChange || !intent.IsWholeStream {
+	intent := (&database.Call{Kind: x.Kind, Body: x.Body}).Intent()
+	if !intent.MayChange || !intent.IsWholeStream && !(intent.StandsAlone && s.o.Cluster.Allows(format.Third)) {
 		return false
 	}
 	w.Header().Set("Location", "?"+keyParameter+"="+rand.Text()) // which holds behind any proxy

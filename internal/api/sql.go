@@ -79,7 +79,7 @@ func (s *Server) serveCall(
 	var client database.Client
 	visit := workaround.Visit{Request: r, URLBaton: urlBaton, Exchange: x}
 	switch trust(r, p == nil); {
-	case p == nil && redirectToKey(w, r, x):
+	case p == nil && urlBaton == "" && s.redirectToKey(w, r, x):
 		hold.Release()
 		return
 	case p == nil:

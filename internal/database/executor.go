@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -135,6 +136,12 @@ func (x *executor) interrupt() {
 var errKeyOnStream = errors.New(
 	"an Idempotency-Key needs a pipeline call that opens and closes its own stream")
 
+// StreamKey makes a key that is also good for a call on a longer stream, if that [Intent.StandsAlone]. No header can carry one.
+func StreamKey(key string) string { return "\n" + key }
+
+// IsStreamKey reports whether it is one.
+func IsStreamKey(key string) bool { return strings.HasPrefix(key, StreamKey("")) }
+
 // load decodes a call and its baton. Its error is the call's fault, unless it is a shortage.
 func (x *executor) load(j *job) error {
 	x.repay()
@@ -144,12 +151,13 @@ func (x *executor) load(j *job) error {
 	}
 	j.bill.Due = j.billable() && len(x.pipeline.Requests) > 0
 	x.billed = x.billed || j.bill.Due
-	if j.Key != "" && (x.pipeline.Baton != nil || !x.pipeline.Closes()) {
-		return errKeyOnStream
-	}
 	err := x.batons.decode(&x.stream, x.pipeline.Baton, j.Group)
 	x.stream.carry(x.call)
 	x.stream.takeMark(&x.pipeline)
+	if err == nil && j.Key != "" && (x.pipeline.Baton != nil || !x.pipeline.Closes()) &&
+		!(IsStreamKey(j.Key) && x.stream.intent(&x.pipeline).StandsAlone) {
+		return errKeyOnStream
+	}
 	j.OldNodes = x.m.options.OldNodes()
 	return err
 }

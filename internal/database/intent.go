@@ -15,6 +15,7 @@ type Intent struct {
 	MayEnd        bool // one of them may end a transaction
 	MayChange     bool // one of them may change rows or the schema
 	IsWholeStream bool // it opens its stream, and closes it
+	StandsAlone   bool // it neither continues a transaction nor leaves one open
 	// Opens says that it begins a transaction and leaves that open, and Opener with what.
 	Opens  bool
 	Opener sqlite.Verb
@@ -124,6 +125,7 @@ func (s *stream) intent(p *hrana.Pipeline) Intent {
 		i.addRequest(&ahead, r)
 		ahead.followStore(r)
 	}
+	i.StandsAlone = !s.inTransaction() && !i.open
 	return i
 }
 

@@ -1,10 +1,12 @@
 package database
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // expectFrom is expect for a stock client's call.
@@ -95,4 +97,14 @@ func TestOldNodesCanStillBeAskedAboutATransactionInDoubt(t *testing.T) {
 	if _, m := cutMark(hrana.BatonOf(Failure(call, hrana.CodeOutcomeUnknown, ""), false)); m != inDoubt {
 		t.Errorf("the mark is %d", m)
 	}
+}
+
+func TestAPragmaThatOneCallHasUsedIsNotMissedByTheNext(t *testing.T) {
+	h := newFamily(t, "CASCADE")
+	h.expect("ok ok", sequence("PRAGMA foreign_keys = OFF; UPDATE p SET name = 'b'"), closeStream)
+	var broken error
+	if c := h.client(); c.read(c.send("DELETE FROM p", "SELECT count(*) FROM c")) == "ok 0" {
+		broken = errors.New("the children are gone")
+	}
+	knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
 }

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestPlainHTTP`.
 
-**Cost.** A browser's write takes a redirect and its preflight, and records a key. A call that keeps its stream outside a transaction, as the serverless client's do, can have no key, and is not covered.
+**Cost.** A browser's write takes a redirect and its preflight, and records a key. A call that keeps its stream, as the serverless client's do, is covered only after `cluster upgrade`.

@@ -69,10 +69,18 @@ func TestPlainHTTP(t *testing.T) {
 	})
 
 	t.Run("a browser's own repeat is not applied", func(t *testing.T) {
-		c, call := rawClient{t, "", token}, executeCall(nil, "INSERT INTO lines VALUES ('once', 1)", closing)
-		_, from := c.post(url, call)
-		if c.post(from, call); countLines(t, db)["once"] != 1 {
-			t.Errorf("the lines are %v", countLines(t, db))
+		const write = "INSERT INTO lines VALUES ('once', 1)"
+		c := rawClient{t, "", token}
+		opened, _ := c.post(url, executeCall(nil, "SELECT 1", ""))
+		for i, call := range [][2]string{
+			{url, executeCall(nil, write, closing)},
+			{url, executeCall(hrana.BatonOf(opened, false), write, "")},
+			{strings.Replace(url, "pipeline", "cursor", 1), `{"batch":{"steps":[{"stmt":{"sql":"` + write + `"}}]}}`},
+		} {
+			first, from := c.post(call[0], call[1])
+			if again, _ := c.post(from, call[1]); string(again) != string(first) || countLines(t, db)["once"] != i+1 {
+				t.Errorf("%s got %s, and then %s", call[1], first, again)
+			}
 		}
 	})
 

@@ -124,3 +124,17 @@ func TestGoCommitsNoTransactionThatLacksAnUnansweredCall(t *testing.T) {
 	}
 	knownbug.Expect(t, "commit-after-an-unanswered-call-commits-half", broken)
 }
+
+func TestGoRunsNothingOutsideTheTransactionOfItsPool(t *testing.T) {
+	db := open(t, startCluster(t), "acme")
+	_, err := db.Exec("BEGIN")
+	check(t, err)
+	taken, err := db.Conn(t.Context()) // as by another goroutine
+	check(t, err)
+	defer taken.Close()
+	var broken error
+	if _, err := db.Exec("SELECT count(*) FROM lines"); err == nil { // a write would first wait for the lock
+		broken = errors.New("a statement ran outside the transaction")
+	}
+	knownbug.Expect(t, "go-pool-parts-a-statement-from-its-begin", broken)
+}

@@ -71,7 +71,7 @@ func (t *Tracker) Do(v Visit) (admission.Response, database.Client) {
 		client = database.Serverless
 	}
 	switch {
-	case x.Key != "": // it opens and closes its stream, and a repeat must have the same bytes
+	case x.Key != "" && !database.IsStreamKey(x.Key): // it opens and closes its stream, and a repeat must have the same bytes
 		return t.o.Controller.Do(x), database.AnyClient
 	case client == database.Native:
 		return t.doNative(v), client
