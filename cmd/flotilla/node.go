@@ -112,7 +112,8 @@ func nodeConfirm(r *remote) *cobra.Command {
 		Long: `A node that starts may wait for peers that alone would know if its disk were an old
 copy. 'flotilla status' says so. This command is your word that the disk is the latest
 that the node has had, and ends the wait. The peers may return later as they are.
-It does not help a node that has started and lacks peers: see 'flotilla db rescue'.
+A node that has started and lacks peers is helped only if those run on new disks, and no
+database needs the old ones, which are then given up. Otherwise see 'flotilla db rescue'.
 
 If the disk was restored from a backup or a snapshot, do not confirm it: acknowledged
 writes could be lost, and revoked tokens work again. Bring the peers back, or empty the

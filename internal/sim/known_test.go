@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,5 +49,109 @@ func TestADatabaseIsReadAfterRestartsBesideAFullDisk(t *testing.T) {
 		s.c.makeRoom()
 		s.awaitRead(s.a)
 		return errors.New("a database with a majority cannot be read until its follower has room")
+	}))
+}
+
+// breachAmong is firstBreach for one take in a cell, which need not settle afterwards.
+func breachAmong(t *testing.T, nodes int, script func(*scene) error) (broken error) {
+	t.Helper()
+	if err := cell(0, nodes, false).enact(func(s *scene) { broken = script(s) }); err != nil {
+		t.Fatal(err)
+	}
+	return broken
+}
+
+func breach(broken bool, how string) error {
+	if broken {
+		return errors.New(how)
+	}
+	return nil
+}
+
+func TestNoWriteIsLostToTwoRestoresBesideADeadMachine(t *testing.T) {
+	knownbug.Expect(t, "two-restored-disks-of-five-lose-writes", breachAmong(t, 5, func(s *scene) error {
+		acknowledged := s.restoreTwoOfFive(s.a)
+		return breach(s.written(s.db) && !s.db.tip.extends(acknowledged), "the database goes on without a write")
+	}))
+}
+
+func TestStopIsNotCleanAfterPeersWereConfirmedBehindAFirewall(t *testing.T) {
+	knownbug.Expect(t, "stop-behind-a-rejecting-firewall-exits-0", breachAmong(t, 3, func(s *scene) error {
+		s.awaitSilence()
+		s.stopInTurn(0, s.a, s.b)
+		s.firewall(s.c)
+		s.a.boot()
+		s.b.boot()
+		s.run(2 * time.Second)
+		s.vouchFor(s.a, s.b)
+		s.writeAtOneOf(s.a, s.b)
+		engine := s.c.process.engine
+		s.terminate(s.c)
+		s.shutDown(s.c)
+		s.until("the stop", func() bool { return s.c.process == nil })
+		return breach(engine.Unfinished() == nil && s.plainFile(s.c) != s.db.tip, "c stops cleanly with an old file")
+	}))
+}
+
+func TestAMajorityGoesOnAsAPairAmongFive(t *testing.T) {
+	knownbug.Expect(t, "a-majority-of-two-among-five-stops", breachAmong(t, 5, func(s *scene) error {
+		for _, n := range s.nodes[2:] {
+			n.crash(true)
+		}
+		return breach(!s.written(s.db), "two replicas of three take no write")
+	}))
+}
+
+func TestANodeOfThreeRestartsJustAfterAnotherDied(t *testing.T) {
+	knownbug.Expect(t, "one-dead-machine-of-three-stops-a-restart", breachAmong(t, 3, func(s *scene) error {
+		s.c.crash(true)
+		s.writeAtOneOf(s.a, s.b)
+		s.b.crash(false)
+		s.b.boot()
+		return breach(!s.written(s.db), "two replicas of three wait for an operator")
+	}))
+}
+
+func TestReplicasWithDifferentBadPagesMendEachOther(t *testing.T) {
+	knownbug.Expect(t, "rot-in-three-different-pages-stops-a-database", breachAmong(t, 3, func(s *scene) error {
+		s.fileSize = 16 << 10
+		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+		s.awaitSilence()
+		s.stopInTurn(0, s.nodes...)
+		for page, n := range s.nodes {
+			s.lose(n, s.db)
+			s.db.rotten[n.index] = true
+			for _, name := range n.files("db/") {
+				if strings.HasSuffix(name, ".db") {
+					s.expect(n.disk.FlipBit(name, 8*4096*int64(page+1)), nil)
+				}
+			}
+		}
+		s.heal(s.nodes...)
+		s.run(time.Minute)
+		return breach(!s.written(s.db), "the database takes no write, though each page is sound on two disks")
+	}))
+}
+
+// c and d stand for one zone, which fails while d takes c's place.
+func TestAZoneMayFailDuringAMove(t *testing.T) {
+	knownbug.Expect(t, "zone-loss-during-a-move-stops-databases", breachAmong(t, 5, func(s *scene) error {
+		d := s.nodes[3]
+		s.move(s.a, s.a, s.b, d)
+		s.until("d to vote", func() bool {
+			config := s.status(s.a).Config
+			m := config.MemberAt(d.name)
+			return m != nil && !m.Learner
+		})
+		s.c.crash(true)
+		d.crash(true)
+		return breach(!s.written(s.db), "two zones of three take no write")
+	}))
+}
+
+func TestASlowReplicaCostsNoWrites(t *testing.T) {
+	knownbug.Expect(t, "slow-follower-has-writes-refused", firstBreach(t, func(s *scene) error {
+		s.copyUnderWrites(30*time.Second, func() bool { return s.a.holdsWrites() || s.placed(s.db) })
+		return breach(s.a.holdsWrites(), "writes are refused beside a sound majority")
 	}))
 }

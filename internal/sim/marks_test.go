@@ -96,7 +96,11 @@ func TestDiskThatFailsAMarkSetsItsReplicasAside(t *testing.T) {
 			s.vouchFor(s.c)
 		}},
 		"b was confirmed in both histories": {restartB, func(s *scene) { restartB(s); s.writeAtOneOf(s.b, s.c); bIsDown(s) }},
-		"a's disk is full":                  {nothing, func(s *scene) { s.a.fill(s.limits.Reserve); bIsDown(s) }},
+		"b was confirmed later in the first history": {
+			func(s *scene) { s.writeAtOneOf(s.a, s.b); restartB(s) },
+			func(s *scene) { s.keepWriting(s.db, 5*time.Second); bIsDown(s) },
+		},
+		"a's disk is full": {nothing, func(s *scene) { s.a.fill(s.limits.Reserve); bIsDown(s) }},
 		"b has started twenty times": {nothing, func(s *scene) {
 			for range 20 {
 				s.restartConfirmed(s.b)

@@ -85,3 +85,20 @@ func TestARottenPageIsRepairedInLittleRoom(t *testing.T) {
 		s.check(s.a.stats().RecoveredBytes < 60<<10, fmt.Sprint("a was sent ", s.a.stats().RecoveredBytes))
 	})
 }
+
+// What fills c's disk is a part of its file that the database no longer has.
+func TestARepairThatFreesRoomNeedsNone(t *testing.T) {
+	enactAmongThree(t, false, func(s *scene) {
+		s.missLittle()
+		for s.status(s.a).Size > 100<<10 && s.err == nil { // now and then a write cuts the file short
+			s.check(s.written(s.db), "the database takes no write")
+		}
+		s.c.fill(s.limits.Reserve * 3 / 4)
+		s.c.boot()
+		for range 300 { // what its log gives back is taken too
+			s.c.fill(s.limits.Reserve * 3 / 4)
+			s.run(100 * time.Millisecond)
+		}
+		s.check(s.status(s.c).Size == s.status(s.a).Size, fmt.Sprint("c is stuck: ", s.c.stats().Failures))
+	})
+}

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-This also covers `returned-volume-drops-the-last-copy`.
+This also covers `returned-volume-drops-the-last-copy`. That the cluster goes on without the write is [another matter](two-restored-disks-of-five-lose-writes.md).
 
 **Found by.** The tester of known issues.
 

@@ -11,7 +11,8 @@ import (
 // majority, so no database needs a rescue. But n1 can keep no promise until that disk is given up.
 func TestAMajorityGoesOnOnceItsOnlyKeeperIsGivenUp(t *testing.T) {
 	t.Parallel()
-	for name, replaced := range map[string]bool{"the machine is gone": false, "its disk is replaced": true} {
+	const confirmed = "its disk is replaced, and n1 confirmed"
+	for name, replaced := range map[string]bool{"the machine is gone": false, "its disk is replaced": true, confirmed: true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFleet(t, harness.Options{}, 2)
@@ -26,6 +27,9 @@ func TestAMajorityGoesOnOnceItsOnlyKeeperIsGivenUp(t *testing.T) {
 			if replaced {
 				keeper.Start()
 				line = "db rescue --all --accept-data-loss"
+			}
+			if name == confirmed {
+				line = "node confirm n1"
 			}
 			f.Eventually("n1 says what it lacks", func() error {
 				return f.command(n1, "status", 3, "too few other nodes record how far")

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
@@ -97,7 +98,8 @@ func (m *Members) admit(ctx context.Context, q joining) (json.RawMessage, error)
 			(q.Succeeds == nil || *q.Succeeds != old.Joined) {
 			return nil // the answer tells it so
 		}
-		if err := t.Join(n); err != nil {
+		down := slices.DeleteFunc(topology.Names(t.Active()), func(node string) bool { return !m.Down(node) })
+		if err := t.Join(n, down...); err != nil {
 			return fmt.Errorf("%w: %w", outcome.ErrRefused, err)
 		}
 		return nil

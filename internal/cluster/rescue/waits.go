@@ -11,9 +11,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/proof"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // A node that waits for a disk which is gone may itself be an old copy, and its replicas would make
@@ -141,4 +143,36 @@ func (r *rescue) freeRunning(ctx context.Context, keepers []topology.Identity) e
 		return nil
 	}
 	return r.giveUp(ctx, r.requireSystems(r.members.View().Root.Group) == nil)
+}
+
+// forgoReplaced gives up the keepers for which this running node waits, if their nodes run on other disks, all
+// nodes answer, and every group has its majority without them. It reports whether it has tried.
+func (op *Operator) forgoReplaced(ctx context.Context) (tried bool, _ error) {
+	if slices.ContainsFunc(op.Host.Stats().Awaited, func(disk multiraft.PeerDisk) bool {
+		return slices.Index(op.Host.Incarnations(disk.Node), disk.Incarnation) <= 0
+	}) {
+		return false, nil
+	}
+	r, err := beginRescue(ctx, op, nil, WithoutBackup)
+	if err != nil || len(r.silent()) > 0 {
+		return false, nil
+	}
+	gone := distinct(r.goneKeepers())
+	for _, id := range gone {
+		inv := r.groups.Inventory(r.members.View(), remote.Selection{Member: id.Node})
+		inv.Ask(ctx, r.roll.Answering())
+		if len(inv.Silent(r.roll.Answering())) > 0 {
+			return false, nil
+		}
+		for group := range inv.Copies {
+			if s := inv.Standing(group, nil); s.Prospect() != proof.Unneeded {
+				return false, nil
+			}
+		}
+	}
+	// Three could have had all replicas of a database, of which no other node would tell.
+	if len(gone) == 0 || len(gone) >= r.members.View().Replicas {
+		return false, nil
+	}
+	return true, r.freeRunning(ctx, gone)
 }

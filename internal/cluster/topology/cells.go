@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // A cell has MinCell to MaxCell active nodes, unless it is the only one. Five leave room to
@@ -22,7 +23,8 @@ const (
 var ErrNoNode = errors.New("no such node")
 
 // Join adds a node, to its Cell if it names one, or records a member's new addresses and zone.
-func (t *Topology) Join(n Node) error {
+// If a cell splits for it, the nodes that are down are shared out. After an error the document must be dropped.
+func (t *Topology) Join(n Node, down ...string) error {
 	if old := t.Node(n.Name); old != nil && old.State != Removed {
 		old.Peer, old.HTTP, old.Zone, old.Init = n.Peer, n.HTTP, n.Zone, n.Init
 		return nil
@@ -36,11 +38,23 @@ func (t *Topology) Join(n Node) error {
 			return fmt.Errorf("--cell: %w", err)
 		}
 	}
-	t.add(n)
+	before := t.layout()
+	t.add(n, down...)
+	after := t.layout()
+	for cell, nodes := range after {
+		if len(after) > len(before) && len(nodes) != len(before[cell]) && countUp(nodes, down) < t.Replicas {
+			return fmt.Errorf("one more node would split its cell, and leave a half with fewer than %d that are up; "+
+				"first start or remove those that are down: %s", t.Replicas, strings.Join(down, ", "))
+		}
+	}
 	return nil
 }
 
-func (t *Topology) add(n Node) {
+func countUp(nodes []*Node, down []string) int {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return slices.Contains(down, n.Name) }))
+}
+
+func (t *Topology) add(n Node, down ...string) {
 	if n.State, n.Joined = Active, 0; n.Cell == 0 {
 		n.Cell = t.cellFor(n.Zone)
 	}
@@ -53,7 +67,7 @@ func (t *Topology) add(n Node) {
 	} else {
 		t.Nodes = slices.Insert(t.Nodes, i, n)
 	}
-	t.regroup()
+	t.regroup(down...)
 }
 
 // Retire makes a member Draining or Removed, unless too few would remain to hold a database.
@@ -113,13 +127,13 @@ func (t *Topology) cellFor(zone string) int {
 
 // regroup restores the bounds on cell sizes after one node came or went. It moves only labels.
 // Handovers then make the cells' shares fair, and each database's leader gathers it in its cell.
-func (t *Topology) regroup() {
+func (t *Topology) regroup(down ...string) {
 	cells, size := t.sizes()
 	bySize := func(a, b int) int { return size[a] - size[b] }
 	smallest, largest := slices.MinFunc(cells, bySize), slices.MaxFunc(cells, bySize)
 	switch {
 	case size[largest] > MaxCell:
-		t.split(largest, slices.Max(cells)+1)
+		t.split(largest, slices.Max(cells)+1, down)
 	case size[smallest] >= MinCell || len(cells) == 1:
 	case size[largest] > MinCell:
 		t.lend(smallest)
@@ -162,8 +176,8 @@ func (t *Topology) merge(cell, into int) {
 
 // split makes the nodes that joined last a cell of their own. They hold the upper half of the cell's
 // databases already, so little has to move. But if that would spread the zones worse, the nodes are
-// dealt out alternately.
-func (t *Topology) split(cell, sibling int) {
+// dealt out alternately. Either way, each half gets its share of those that are down.
+func (t *Topology) split(cell, sibling int, down []string) {
 	nodes := t.layout()[cell]
 	stay, leave := nodes[len(nodes)-MinCell:], nodes[:len(nodes)-MinCell]
 	var dealt [2][]*Node
@@ -172,12 +186,26 @@ func (t *Topology) split(cell, sibling int) {
 		dealt[i%2] = append(dealt[i%2], n)
 	}
 	if mixOf(dealt[0]).spread()+mixOf(dealt[1]).spread() > mixOf(stay).spread()+mixOf(leave).spread() {
-		leave = dealt[1]
+		stay, leave = dealt[0], dealt[1]
 	}
+	shareOut(stay, leave, down)
+	shareOut(leave, stay, down)
 	for _, n := range leave {
 		n.Cell = sibling
 	}
 	t.tune(sibling, t.TuningOf(cell).Weight, Easy)
+}
+
+// shareOut exchanges nodes that are down for others, of their zone if it can, while one half has two fewer up.
+func shareOut(poor, rich []*Node, down []string) {
+	for _, anyZone := range []bool{false, true} {
+		for i, n := range poor {
+			j := slices.IndexFunc(rich, func(o *Node) bool { return !slices.Contains(down, o.Name) && (anyZone || o.Zone == n.Zone) })
+			if j >= 0 && slices.Contains(down, n.Name) && countUp(poor, down)+1 < countUp(rich, down) {
+				poor[i], rich[j] = rich[j], n
+			}
+		}
+	}
 }
 
 // Latecomers returns a cell's active nodes but for the MinCell that joined first. They are the

@@ -218,3 +218,19 @@ func TestTheRootLeavesACellThatIsLost(t *testing.T) {
 		t.Error("it stays with two")
 	}
 }
+
+func TestASplitSharesOutTheNodesThatAreDown(t *testing.T) {
+	for dead := 2; dead <= 5; dead++ {
+		top := founded(9)
+		down := Names(top.Active())[:dead]
+		err := top.Join(Node{Name: "new"}, down...)
+		if (err != nil) != (dead == 5) {
+			t.Fatalf("with %d down: %v", dead, err)
+		}
+		for cell, nodes := range top.layout() {
+			if up := countUp(nodes, down); up < (10-dead)/2 {
+				t.Errorf("with %d down, cell %d has %d up", dead, cell, up)
+			}
+		}
+	}
+}

@@ -107,11 +107,13 @@ func (s *Self) fails(m witness.Mark) bool {
 	})
 }
 
-// contests reports whether this disk has followed another confirmation of the same disk, which the
-// sender of the mark may fail in its turn. Of two such histories, the one that is being served stays.
-func (s *Self) contests(m witness.Mark) bool {
-	rival := func(own witness.Mark) bool { return own.Position >= m.Position }
-	return s.fails(m) && slices.ContainsFunc(s.peers, func(p *Peer) bool {
-		return slices.ContainsFunc(p.declared[m.Incarnation].Marks, rival)
+// contests reports whether this disk fails one of a sender's marks, but has followed another confirmation of the
+// same disk, which the sender may fail in its turn. Of two such histories, the one that is being served stays.
+func (s *Self) contests(shown []witness.Mark) bool {
+	return slices.ContainsFunc(shown, func(m witness.Mark) bool {
+		rival := func(own witness.Mark) bool { return own.Position >= m.Position || own.Shared && !hasMark(shown, own) }
+		return s.fails(m) && slices.ContainsFunc(s.peers, func(p *Peer) bool {
+			return slices.ContainsFunc(p.declared[m.Incarnation].Marks, rival)
+		})
 	})
 }

@@ -257,7 +257,7 @@ func (s *Self) answer(p *Peer, h *wire.Header, checked bool) bool {
 	switch {
 	case h.Flags&wire.FlagDisowned != 0:
 		s.retire(errors.New(p.name + " says that an operator has named it as lost"))
-	case h.Flags&wire.FlagStarting != 0 && s.Admitted() && slices.ContainsFunc(h.Marks, s.contests):
+	case h.Flags&wire.FlagStarting != 0 && s.Admitted() && s.contests(h.Marks):
 		s.challenge(p, h)
 	case slices.ContainsFunc(h.Marks, s.fails):
 		s.retire(fmt.Errorf("%w, says %s", errMarked, p.name))

@@ -445,7 +445,7 @@ func (rc *Receiver) mayFit(r *recovery, class wire.Priority) bool {
 // that stops every database's writes would do more harm than good, unless its own can answer nothing.
 func (rc *Receiver) fits(r *recovery, bytes int64) bool {
 	use := space.Copy
-	if r.system {
+	if r.system || rc.frees(r) > bytes {
 		use = space.System
 	} else if r.priority == wire.PriorityEndangered {
 		use = space.Needed
@@ -456,6 +456,20 @@ func (rc *Receiver) fits(r *recovery, bytes int64) bool {
 	rc.o.Loop.Fail("finding room for a recovery", space.Lack("a replica", bytes, rc.o.Space.Room(use)))
 	rc.endForRoom(r)
 	return false
+}
+
+// frees returns by how much a repair makes its replica's file smaller. That may be all that has filled the disk,
+// as when a large write has been refused after this replica had staged some of it.
+func (rc *Receiver) frees(r *recovery) int64 {
+	switch f := rc.replicas.Follower(r.group); {
+	case f == nil:
+		return 0
+	case r.step == lackingPages:
+		return f.File().Size() - r.file.Version.Size
+	case r.phase == queued && r.expectsFile && rc.repairable(r):
+		return f.File().Size() - r.left
+	}
+	return 0
 }
 
 // endForRoom ends a recovery that the disk cannot take. A leader that waits for it must not count on it.
