@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A full disk admitted no recovery, not even the repair that would cut those pages off.
 
-**Fix.** A repair that frees more than it takes may use the reserve.
+**Fix.** A repair that frees more than it takes may use the reserve. What it leaves to be cut off counts towards an early fold.
 
 **Test.** `sim.TestARepairThatFreesRoomNeedsNone`.
 

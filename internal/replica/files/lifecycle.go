@@ -141,7 +141,7 @@ func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func(
 	}
 	f.generation, g.unpublished = g, unpublished
 	if r := c.repair; r != nil {
-		f.setUnfolded(r.Hot())
+		f.setUnfolded(r.Hot() + max(0, old.version.Size-c.version.Size)) // only a fold cuts the end off
 		r.Close()
 		r.release()
 	} else if old != nil {
