@@ -16,7 +16,7 @@ A lost site took everything. An upload for each database, as tools for a single 
 | What if the buffer, the spool or the process fails | Nothing is promised: the leader sees that the chain has not reached its state, and mends | A durable spool. It would need syncs beside the log's, and a dead node's spool is out of reach anyway. So a start only sends what it finds there and can authenticate |
 | Settings | A small object of their own | A field of the base. A revocation must be saved in seconds, and must not cost 200 MB |
 | Names, migrations, holds | The root and each shard are saved like tenants, by their leaders, when their file changes | A steward that writes a list daily. This way they have a lag, are read back and are accounted for by the same code, nothing polls the directory, and a split needs no special case |
-| Whether a deletion waits for the bucket | For four seconds at most, before the tombstone | Keeping the replicas until the tombstone is saved. That lets a bucket that is away hold the disks, and touches the rule for what may be destroyed. The price: what is written in that moment, or is unsaved then, cannot be undeleted, and the undelete says so |
+| Whether a deletion waits for the bucket | For a few seconds. [Since then](lives-of-a-name.md) its replicas are kept until they are saved | Waiting without a limit |
 | Several archives at one URL | Refuse, and list them | Take the newest. That would be a rehearsal's, or a recovery's that was cut short |
 | Whether a recovery starts a backup | No | A new archive at once, as first designed. A rehearsal would then write into the real bucket, and would need credentials that may |
 | S3's credentials | The environment, or static keys in the shared file | minio-go's chain. Its reader of that file also runs programs and signs in over the network, and its roles ask a metadata address. For the same reason there is no default endpoint |

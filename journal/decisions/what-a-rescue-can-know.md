@@ -34,3 +34,5 @@ These were weighed on paper.
 - **An archive in `conflict` is not read**, since it has another history. Damaged objects count as never saved.
 - **A mark in the bucket does not say why a database ended.** If a rescue replaced it, and both the directory's record of that and the successor were lost before
   it was first saved, the next rescue takes it for deleted. Its copies are set aside, and `db undelete` brings it back.
+
+Since then, [a mark says why a database has ended](../bugs/rescue-deletes-a-live-namesake.md), and [one that only the backup has is rescued](../bugs/rescue-of-a-lost-cell-ignores-the-backup.md).
