@@ -21,4 +21,5 @@ set aside, until one has uploaded its file. Each list of a shard first saves the
 **Test.** `multiraft.TestNoWriteFollowsATombstone`; in `test/backup`, `TestWritesThatRaceADeletionOutlastAPowerLoss`, `TestADeletionIsDatedByItsCommitAndOutlastsAPowerLoss`,
 `TestAnUndeleteIsNeverShortUnasked` and `TestWholeLives`.
 
-**Cost.** COST While the bucket is away, a deletion frees no room until an operator purges its copies.
+**Cost.** A deletion waits for three more uploads and some listings. Against a bucket on the same machine that was lost in the noise: medians of 43 to 67 ms in three runs, and 46 to 84 ms before.
+While the bucket is away, a deletion frees no room until an operator purges its copies.

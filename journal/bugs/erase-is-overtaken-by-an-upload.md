@@ -14,7 +14,8 @@ Status: fixed
 
 **Fix.** Each node bars further uploads of an erased group (`backup/gate.go`), and the answer is 202 while one is under way. A database that expires while packs hold it is marked as erased.
 Logs without a database are swept once they are past the horizon. A name is also read from the end or the settings, so a damaged mark costs nothing, and raises no alarm.
+The directory records an erasure too. Without that, a node that returned with a kept copy saved it into the next archive (`returning-node-saves-an-erased-database`).
 
-**Test.** `TestAnErasureWaitsForAnUpload` in `test/backup`; `backup.TestChangesThatComeAfterTheirDatabaseHasExpiredGoToo`, `TestADamagedMarkHidesNoDeletion`.
+**Test.** `TestAnErasureWaitsForAnUpload` and `TestAKeptCopyOfAnErasedDatabaseIsNeverSaved` in `test/backup`; `backup.TestChangesThatComeAfterTheirDatabaseHasExpiredGoToo`, `TestADamagedMarkHidesNoDeletion`.
 
 **Cost.** The hourly sweep also reads the shards' lists, and lists the names.

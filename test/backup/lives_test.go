@@ -285,3 +285,30 @@ func TestADryRunCountsEveryTransaction(t *testing.T) {
 	}
 	knownbug.ExpectRace(t, "restore-dry-run-understates-the-loss", broken)
 }
+
+func TestAKeptCopyOfAnErasedDatabaseIsNeverSaved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.start()
+	s.bucket.Set(storetest.Cut)
+	s.awaitState("behind")
+	s.create("acme")
+	s.must(s.node().Delete("acme"))
+	keeper := s.Node(s.setAside()[0].Node)
+	keeper.Stop()
+	s.bucket.Set(storetest.None)
+	s.Eventually("the erasure is taken", func() error {
+		return s.node().Admin(http.MethodDelete, "/v1/databases/acme?erase=1", nil, nil)
+	})
+	s.want(0, "", "backup stop")
+	s.start()
+	s.bucket.Set(storetest.Cut) // until it has heard of the new archive
+	keeper.Start()
+	keeper.WaitReady()
+	s.awaitState("behind")
+	s.bucket.Set(storetest.None)
+	s.awaitOutput(`"copies": []`, "set-aside list --json")
+	if saved := storetest.Files(t, s.bucket.Dir, ".base"); len(saved) > 0 {
+		t.Errorf("saved: %v", saved)
+	}
+}

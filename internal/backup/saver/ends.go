@@ -30,6 +30,8 @@ type Remains struct {
 
 // A Copy is a replica that is set aside.
 type Copy interface {
+	// Erased reports whether the directory says that nothing of it is to be saved.
+	Erased(context.Context) (bool, error)
 	// Open lends use its last state. It fails with [ErrUnsound] if it is damaged.
 	Open(use func(*io.SectionReader, commit.Position, membership.Settings) error) error
 	Purge(context.Context) error
@@ -114,6 +116,9 @@ func (s *Saver) saveRemains(ctx context.Context, r Remains, since time.Time) err
 		return nil
 	} else if whole { // the node that has saved it heard of the deletion later
 		return s.archive.PutEnd(ctx, e, backup.Point{Time: r.Since.UnixMicro()})
+	}
+	if erased, err := r.Erased(ctx); err != nil || erased {
+		return err
 	}
 	return r.Open(func(file *io.SectionReader, last commit.Position, settings membership.Settings) error {
 		last.Time = r.Since.UnixMicro()

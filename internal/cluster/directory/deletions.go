@@ -34,7 +34,7 @@ type Deletion struct {
 	// group had no replica left to do so.
 	Tombstone *membership.Config
 	// Mark is that of the one request which may report that it deleted the database, if any has, or else
-	// [Rescued].
+	// [Rescued] or [Erased].
 	Mark string
 }
 

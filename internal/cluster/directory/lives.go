@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
@@ -54,6 +55,17 @@ func (d *Directory) EndedSince(ctx context.Context, s topology.Shard, after int6
 			return lives, last, nil
 		}
 	}
+}
+
+// Erased is the Mark of the Deletion of a group of which nothing is to be kept or saved.
+const Erased = "erased"
+
+// MarkErased gives that to some deleted groups of a name.
+func (d *Directory) MarkErased(ctx context.Context, name string, groups []uint64) error {
+	list, _ := json.Marshal(groups)
+	_, err := d.OnShardOf(ctx, name, hrana.SQL(`UPDATE deletions SET mark = ?1
+		WHERE id IN (SELECT value FROM json_each(?2)) AND mark NOT IN (?1, ?3) AND `+owned, Erased, string(list), Rescued))
+	return err
 }
 
 // recoveredSchema precedes each use, since a shard of release 0.1.0 lacks the table.

@@ -154,7 +154,7 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 	case deletion.Tombstone != nil:
 		a.memory.remember(ctx, deletionNotice{Group: s.Group, Tombstone: deletion.Tombstone}.deletions())
 		verdict := proof.ByTombstone(deletion.Tombstone, &s.Config, s.Replica)
-		if verdict == proof.Destroy && a.keepsForBackup(deletion.Tombstone, s) {
+		if verdict == proof.Destroy && deletion.Mark != directory.Erased && a.keepsForBackup(deletion.Tombstone, s) {
 			return proof.SetAside, datadir.Unsaved
 		}
 		return verdict, asideDropped

@@ -97,6 +97,16 @@ type keptCopy struct {
 	copy multiraft.SetAsideCopy
 }
 
+func (k keptCopy) Erased(ctx context.Context) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	end, answered := k.node.Directory().Deletions(ctx, []directory.Entry{{Name: k.copy.Name, Group: k.copy.Group}})[k.copy.Group]
+	if !answered {
+		return false, errors.New("the directory does not answer")
+	}
+	return end.Mark == directory.Erased, nil
+}
+
 func (k keptCopy) Open(use func(*io.SectionReader, commit.Position, multiraft.Settings) error) error {
 	err := k.node.o.Shelf.Last(k.copy, use)
 	if errors.Is(err, multiraft.ErrDamaged) {

@@ -47,6 +47,11 @@ func (b *Backup) eraseSaved(ctx context.Context, a *reader, name string) (left i
 			groups = append(groups, life.Group)
 		}
 	}
+	marking, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	if err := b.Directory().MarkErased(marking, name, groups); err != nil { // for a node that returns to another archive
+		return 0, err
+	}
 	if err := b.flushCellOf(ctx, name); err != nil {
 		return 0, err
 	}
