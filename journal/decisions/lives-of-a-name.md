@@ -15,6 +15,7 @@
 **Wrong guesses.**
 
 - At first only replicas that had applied the tombstone were kept. After a power loss none may have, though the directory knows of it.
+- Only copies that were set aside counted in the lag. After a restart between the tombstone and that, the status said for seconds that all was saved.
 - The census went by each group's end, and so revived the deleted database of an archive of the first format, which has only marks.
 - The check of clocks compared the next change with a base from before it, and refused the times of an idle week.
 

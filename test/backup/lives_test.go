@@ -30,7 +30,10 @@ func (s *site) setAside() []struct{ Node, ID string } {
 	return list.Copies
 }
 
+func (s *site) awaitKept() { s.awaitOutput("the database is deleted", "set-aside list") }
+
 func (s *site) purgeAll() {
+	s.awaitKept()
 	for _, c := range s.setAside() {
 		s.must(s.node().Admin(http.MethodDelete, "/v1/set-aside/"+c.Node+"/"+c.ID, nil, nil))
 	}
@@ -294,6 +297,7 @@ func TestAKeptCopyOfAnErasedDatabaseIsNeverSaved(t *testing.T) {
 	s.awaitState("behind")
 	s.create("acme")
 	s.must(s.node().Delete("acme"))
+	s.awaitKept()
 	keeper := s.Node(s.setAside()[0].Node)
 	keeper.Stop()
 	s.bucket.Set(storetest.None)

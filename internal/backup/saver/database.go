@@ -1,6 +1,7 @@
 package saver
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -223,6 +224,9 @@ func (s *Saver) scan() {
 				led[r.Group] = s.see(r, at, p.began)
 			}
 			p.tenant, p.retains = r.Name != "", r.Retains
+			if r.Deleted && p.deleted.IsZero() {
+				p.deleted = cmp.Or(s.scannedAt, s.started)
+			}
 			present[r.Group] = p
 		}
 		s.databases, s.replicas, s.scannedAt = led, present, at
@@ -231,7 +235,8 @@ func (s *Saver) scan() {
 
 // A presence is what is remembered of any replica.
 type presence struct {
-	began time.Time // before its database did, if that is known
+	began   time.Time // before its database did, if that is known
+	deleted time.Time // before it was seen to be Deleted, or zero
 
 	tenant, retains bool
 }

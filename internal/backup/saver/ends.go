@@ -167,13 +167,22 @@ func (s *Saver) Forget(groups []uint64) bool {
 	return s.Archive() != nil && s.archive.Bar(groups) || kept
 }
 
-// reportRemains counts them as unsaved since their deletion.
-func reportRemains(r *Report, remains []Remains) {
-	for _, kept := range remains {
-		lag := time.Since(kept.Since)
-		if r.Lag = max(r.Lag, lag); lag > MaxLag {
+// reportRemains counts them as unsaved since their deletion, and so the replicas that have yet to become some.
+func (s *Saver) reportRemains(r *Report) {
+	count := func(since time.Time) {
+		if r.Lag = max(r.Lag, time.Since(since)); time.Since(since) > MaxLag {
 			r.Behind++
 		}
+	}
+	s.mu.Lock()
+	for _, p := range s.replicas {
+		if !p.deleted.IsZero() {
+			count(p.deleted)
+		}
+	}
+	s.mu.Unlock()
+	for _, kept := range s.o.Source.Remains() {
+		count(kept.Since)
 	}
 }
 

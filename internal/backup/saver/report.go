@@ -175,7 +175,7 @@ func (s *Saver) Report(ctx context.Context) Report {
 		return true
 	})
 	r := Report{Revisions: map[uint64]uint64{}}
-	reportRemains(&r, s.o.Source.Remains())
+	s.reportRemains(&r)
 	if s.Archive() == nil {
 		for _, replica := range s.o.Source.Replicas() {
 			if replica.Current {

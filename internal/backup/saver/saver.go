@@ -48,6 +48,8 @@ type Replica struct {
 	Revision uint64
 	// Founding says that it is as old as its database.
 	Founding bool
+	// Deleted says that it has applied its tombstone, and is about to be destroyed or to become [Remains].
+	Deleted bool
 	// Founded is multiraft.Committed.Founded, and Rescued says that its first file was another group's.
 	Founded *commit.Position
 	Rescued bool

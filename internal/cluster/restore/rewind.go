@@ -179,6 +179,8 @@ func (b *Backup) follow(ctx context.Context, r route.Route, o order) (_ Rewound,
 		default:
 			if moved, err := b.o.Groups.Locate(ctx, o.Name); err == nil && moved.Group == r.Group {
 				r = moved
+			} else if errors.Is(err, outcome.ErrNotFound) {
+				return Rewound{}, err
 			}
 		}
 	}

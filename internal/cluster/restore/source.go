@@ -41,7 +41,7 @@ func (s *source) Replicas() (replicas []saver.Replica) {
 	for _, c := range s.o.Host.Committed() {
 		r := saver.Replica{
 			Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
-			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0,
+			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0, Deleted: c.Config.Deleted,
 			Founded: c.Founded, Rescued: c.Config.Settings.Origin.Group != 0, Retains: c.Retains, Overtaken: c.Overtaken,
 		}
 		if c.Retains {
