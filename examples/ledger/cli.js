@@ -1,4 +1,4 @@
-import { Ledger } from "./ledger.js";
+import { Ledger, exactCents } from "./ledger.js";
 import { OutcomeUnknown } from "./retry.js";
 
 const usage = `usage: node cli.js open FIRM ACCOUNT...
@@ -15,11 +15,14 @@ const ledger = new Ledger({ url, token }, firm);
 const commands = {
   open: (...accounts) => ledger.open(accounts),
   async post(from, to, cents, memo = "") {
-    console.log(`entry ${await ledger.post(memo, { [from]: -cents, [to]: +cents }, key)}`);
+    const amount = exactCents(cents);
+    console.log(`entry ${await ledger.post(memo, { [from]: -amount, [to]: amount }, key)}`);
   },
   async balances() {
     for (const [account, cents] of Object.entries(await ledger.balances())) {
-      console.log(account.padEnd(20), (cents / 100).toFixed(2).padStart(12));
+      const digits = String(cents < 0n ? -cents : cents).padStart(3, "0");
+      const amount = `${cents < 0n ? "-" : ""}${digits.slice(0, -2)}.${digits.slice(-2)}`;
+      console.log(account.padEnd(20), amount.padStart(12));
     }
   },
 };

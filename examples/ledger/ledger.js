@@ -17,6 +17,14 @@ const schema = [
    END`,
 ];
 
+// exactCents refuses what BigInt would take for another amount, such as "" or a number that has been rounded.
+/** @type {(cents: number | bigint | string) => bigint} */
+export function exactCents(cents) {
+  const exact = typeof cents !== "number" || Number.isSafeInteger(cents);
+  if (exact && /^[-+]?\d{1,18}$/.test(String(cents))) return BigInt(cents);
+  throw new Error(`"${cents}" is not a whole number of cents, of up to 18 digits`);
+}
+
 // Ledger is the books of one firm, which have a database to themselves.
 export class Ledger {
   #cluster;
@@ -52,7 +60,7 @@ export class Ledger {
   // After OutcomeUnknown, post the same entry with the error's key.
   /** @type {(memo: string, lines: Record<string, number | bigint | string>, key?: string) => Promise<number>} */
   async post(memo, lines, key) {
-    const amounts = Object.entries(lines).map(([account, cents]) => [account, BigInt(cents)]);
+    const amounts = Object.entries(lines).map(([account, cents]) => [account, exactCents(cents)]);
     if (amounts.reduce((sum, [, cents]) => sum + cents, 0n) !== 0n) {
       throw new Error("the lines of an entry must add up to zero");
     }
@@ -66,10 +74,10 @@ export class Ledger {
   }
 
   // balances maps each account to its cents, counting every entry that has been acknowledged.
-  /** @type {() => Promise<Record<string, number>>} */
+  /** @type {() => Promise<Record<string, bigint>>} */
   async balances() {
     const sql = "SELECT name, balance FROM accounts ORDER BY name";
-    const [{ rows }] = await batchOnce(this.#database, [sql], "read");
+    const [{ rows }] = await batchOnce({ ...this.#database, intMode: "bigint" }, [sql], "read");
     return Object.fromEntries(rows.map((row) => [row.name, row.balance]));
   }
 }

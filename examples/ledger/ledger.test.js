@@ -22,8 +22,8 @@ test("a bad entry leaves no trace, and firms are kept apart", async () => {
   await a.post("sale", { bank: 5, sales: -5 });
   await assert.rejects(a.post("lopsided", { bank: 5, sales: -4 }), /add up to zero/);
   await assert.rejects(a.post("typo", { bank: 5, sails: -5 }), /FOREIGN KEY/);
-  assert.deepEqual(await a.balances(), { bank: 5, sales: -5 });
-  assert.deepEqual(await b.balances(), { bank: 0, sales: 0 });
+  assert.deepEqual(await a.balances(), { bank: 5n, sales: -5n });
+  assert.deepEqual(await b.balances(), { bank: 0n, sales: 0n });
 });
 
 test("each entry is posted once, though requests and answers are lost", async (t) => {
@@ -39,7 +39,7 @@ test("each entry is posted once, though requests and answers are lost", async (t
   const ledger = await open();
   const sales = Array.from({ length: 50 }, () => ledger.post("sale", { bank: 1, sales: -1 }));
   assert.equal(Math.max(...(await Promise.all(sales))), 50);
-  assert.deepEqual(await ledger.balances(), { bank: 50, sales: -50 });
+  assert.deepEqual(await ledger.balances(), { bank: 50n, sales: -50n });
 });
 
 // script has the next calls of fetch end as told: "lost" after they have run, or else in a
@@ -55,7 +55,7 @@ function script(t, ...fates) {
   });
 }
 
-const sale = { bank: 1, sales: -1 };
+const sale = { bank: 1n, sales: -1n };
 const status = (status) => new Response("no", { status });
 
 test("a refusal of a retry does not say that the entry failed", async (t) => {
@@ -73,7 +73,7 @@ test("a refusal of a retry does not say that the entry failed", async (t) => {
 
   script(t, "lost");
   await assert.rejects(ledger.post("typo", { bank: 5, sails: -5 }), /FOREIGN KEY/);
-  assert.deepEqual(await ledger.balances(), { bank: 2, sales: -2 });
+  assert.deepEqual(await ledger.balances(), { bank: 2n, sales: -2n });
 });
 
 test("a WebSocket URL does not lose the key", async () => {
@@ -121,4 +121,16 @@ test("the commands of the README", () => {
   run("open", "bank", "sales");
   assert.equal(run("post", "sales", "bank", "12050", "Invoice 1"), "entry 1\n");
   assert.match(run("balances"), /^bank +120\.50\nsales +-120\.50\n$/);
+});
+
+test("an amount is posted as it is given, or refused", () => {
+  const firm = `firm-${randomUUID()}`;
+  const run = (command, ...args) =>
+    execFileSync(process.execPath, ["cli.js", command, firm, ...args], { stdio: "pipe" });
+  run("open", "bank", "sales");
+  for (const cents of ["", "12.000", "0x10", "1e3"]) {
+    assert.throws(() => run("post", "sales", "bank", cents), /not a whole number/);
+  }
+  run("post", "sales", "bank", "9007199254740993");
+  assert.match(String(run("balances")), /^bank +90071992547409\.93\n/);
 });

@@ -222,7 +222,9 @@ func TestWhateverSQLMadeCanBeImported(t *testing.T) {
 			CREATE TABLE pragma_foreign_key_list(a); CREATE TABLE "1"(a UNIQUE, b AS (a))`,
 	} {
 		h := withTable(t, Options{})
-		h.keyed("k").expect("ok ok", sequence("UPDATE t SET a = 1;"+sql), closeStream)
+		c := h.keyed("k")
+		c.call.System = strings.Contains(sql, `"paid"`) // only an earlier migration can still have such a string
+		c.expect("ok ok", sequence("UPDATE t SET a = 1;"+sql), closeStream)
 		if _, err := imported(t, h.export()); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -232,6 +232,7 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 			return nil, nil, err
 		}
 	}
+	r.conn.ReportLimit(r.t.snapshots.maxSize.Load())
 	if p != nil {
 		r.conn.SetPace(p.pace)
 		defer r.conn.SetPace(nil)

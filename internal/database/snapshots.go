@@ -10,10 +10,11 @@ import (
 
 // snapshots has a database's readers, and keeps their transactions between calls.
 type snapshots struct {
-	t     *tenant
-	open  counter // running or parked
-	pool  sqlite.Pool
-	byTxn map[uint64]*reader // guarded by Manager.mu
+	maxSize counter // the limit that the writer last had
+	t       *tenant
+	open    counter // running or parked
+	pool    sqlite.Pool
+	byTxn   map[uint64]*reader // guarded by Manager.mu
 }
 
 // newReader returns nil if the database has had its share. The turn's commit gives it its snapshot.

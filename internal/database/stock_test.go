@@ -85,9 +85,10 @@ var (
 type twin struct {
 	*client
 	conn    *stock.SQLiteConn
-	aborted bool // an error has ended its transaction, and it has not yet sent ROLLBACK
-	over    bool // it has sent COMMIT since
-	failed  bool // one of its statements has
+	aborted bool  // an error has ended its transaction, and it has not yet sent ROLLBACK
+	over    bool  // it has sent COMMIT since
+	failed  bool  // one of its statements has
+	rowid   int64 // what a zero from stock's last_insert_rowid() stands for
 }
 
 // In these histories a transaction writes to a full-text table, and then changes the schema.
@@ -162,7 +163,27 @@ func newTwin(h *fakeHost, path string) *twin {
 		h.tb.Fatal(err)
 	}
 	h.tb.Cleanup(func() { conn.Close() })
-	return &twin{client: h.client(), conn: conn.(*stock.SQLiteConn)}
+	w := &twin{client: h.client(), conn: conn.(*stock.SQLiteConn)}
+	w.conn.RegisterUpdateHook(func(op int, _, _ string, rowid int64) {
+		if op == stock.SQLITE_INSERT && rowid == 0 {
+			w.rowid = 0
+		}
+	})
+	if err := w.conn.RegisterFunc("last_insert_rowid", w.lastRowID, false); err != nil {
+		h.tb.Fatal(err)
+	}
+	return w
+}
+
+// lastRowID is stock SQLite's, but falls to zero only if such a row is inserted. FTS4 zeroes it at
+// savepoints, against SQLite's documents: see journal/decisions/counters.md.
+func (w *twin) lastRowID() int64 {
+	result, err := w.conn.Exec("SELECT 1", nil)
+	if err != nil {
+		panic(err)
+	}
+	id, _ := result.LastInsertId()
+	return cmp.Or(id, w.rowid)
 }
 
 // ask returns each statement's rows, or the message of its error.
@@ -226,6 +247,7 @@ func (w *twin) askStock(call []string) string {
 }
 
 func (w *twin) query(sql string) (string, error) {
+	w.rowid = w.lastRowID()
 	rows, err := w.conn.Query(sql, nil)
 	if err != nil {
 		return "", err

@@ -65,6 +65,7 @@ func (t *tenant) connect() error {
 			return err
 		}
 		t.keys.maxSize = size
+		t.snapshots.maxSize.Store(size)
 	}
 	return nil
 }

@@ -65,6 +65,8 @@ func TestAKeysActionRunsOrIsSkippedOnlyAsTheFileAsks(t *testing.T) {
 		{sql: "DELETE FROM banks; INSERT INTO banks VALUES ('a')", refusal: "FOREIGN KEY constraint failed"},
 		{sql: strings.Replace(rebuild, " INTEGER PRIMARY KEY", "", 1), refusal: "foreign key mismatch"},
 
+		{sql: breakpointText + "\n" + strings.Replace(rebuild, "*", `"id", "tax"`, 1), refusal: "line 3: no such column: tax"},
+
 		{sql: sayOn + dropRent, postings: "1"},
 		{sql: sayOn + "UPDATE accounts SET id = id + 10", postings: "11 12"},
 		{sql: "-- +goose NO TRANSACTION\n" + gooseUp + sayOn + dropRent, postings: "1"},
@@ -107,6 +109,7 @@ func TestAMigrationKeepsTheMeaningThatItWasAcceptedWith(t *testing.T) {
 		f := startFleet(t)
 		f.old = old
 		must(0, f.submit("1", books))
+		const dropRent = `DELETE FROM accounts WHERE name = "rent"`
 		must(0, f.submit("2", dropRent))
 		f.work()
 

@@ -406,7 +406,7 @@ func TestADefinitionLeavesTheFileSound(t *testing.T) {
 		"CREATE UNIQUE INDEX i ON s_docsize(sz); INSERT INTO s VALUES ('y')": result.CodeError,
 	} {
 		file := new(memFile)
-		c := open(t, file)
+		c := openLenient(t, file)
 		expect(t, c, `CREATE TABLE t(a); INSERT INTO t VALUES (1), (2);
 			CREATE VIRTUAL TABLE s USING fts5(a); INSERT INTO s VALUES ('x')`, "")
 		expect(t, c, sql, want)
@@ -431,7 +431,7 @@ func TestAlterTableLeavesATableThatCanBeVacuumed(t *testing.T) {
 		`ALTER TABLE t ADD g AS ("z") NOT NULL; ALTER TABLE t ADD z`:           result.CodeError,
 		`ALTER TABLE t ADD g AS ("z") NOT NULL; ALTER TABLE t ADD z DEFAULT 1`: "",
 	} {
-		c := open(t, new(memFile), "CREATE TABLE t(a)", "INSERT INTO t VALUES (1)")
+		c := openLenient(t, new(memFile), "CREATE TABLE t(a)", "INSERT INTO t VALUES (1)")
 		expect(t, c, sql, want)
 		expect(t, c, "VACUUM", "")
 		expect(t, c, integrity, "'ok'")

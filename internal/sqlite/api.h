@@ -83,6 +83,7 @@ enum {
 	SQLITE_CONFIG_MUTEX = 10,
 	SQLITE_CONFIG_GETMUTEX = 11,
 	SQLITE_CONFIG_LOOKASIDE = 13,
+	SQLITE_CONFIG_LOG = 16,
 	SQLITE_CONFIG_URI = 17,
 	SQLITE_CONFIG_PCACHE2 = 18,
 	SQLITE_CONFIG_GETPCACHE2 = 19,
@@ -330,6 +331,9 @@ void *sqlite3_rollback_hook(sqlite3 *, void (*)(void *), void *);
 void *sqlite3_update_hook(sqlite3 *, void (*)(void *, int, const char *, const char *, sqlite3_int64), void *);
 void *sqlite3_preupdate_hook(sqlite3 *,
 	void (*)(void *, sqlite3 *, int, const char *, const char *, sqlite3_int64, sqlite3_int64), void *);
+enum { SQLITE_TRACE_STMT = 1, SQLITE_TRACE_PROFILE = 2 };
+int sqlite3_trace_v2(sqlite3 *, unsigned, int (*)(unsigned, void *, void *, void *), void *);
+const char *sqlite3_sql(sqlite3_stmt *);
 int sqlite3_preupdate_count(sqlite3 *);
 int sqlite3_preupdate_new(sqlite3 *, int, sqlite3_value **);
 int sqlite3_create_module(sqlite3 *, const char *name, const sqlite3_module *, void *);

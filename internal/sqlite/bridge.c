@@ -36,9 +36,15 @@ int64_t fl_nanos(clockid_t clock) {
 	return t.tv_sec * (int64_t)1000000000 + t.tv_nsec;
 }
 
+static void on_log(void *unused, int code, const char *message) {
+	static const char warning[] = "double-quoted string literal";
+	if (fl_current && !strncmp(message, warning, sizeof warning - 1)) fl_current->took_string = 1;
+}
+
 int fl_init(void) {
 	int rc = sqlite3_config(SQLITE_CONFIG_MULTITHREAD);
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
+	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_LOG, on_log, NULL);
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_URI, 0);
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_PAGECACHE, NULL, 0, 0); // no pages in advance
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0); // a thread's spares are warmer
@@ -153,6 +159,8 @@ static int on_authorize(
 	case SQLITE_TRANSACTION:
 	case SQLITE_SAVEPOINT:
 		return SQLITE_OK;
+	case SQLITE_INSERT:
+		if (((fl_conn *)arg)->running) fl_expect_flush(arg);
 	}
 	FL_SHIELD;
 	uintptr_t self = ((fl_conn *)arg)->self;
@@ -297,6 +305,7 @@ static int compile(void *arg) {
 fl_prepared fl_prepare(fl_conn *c, const char *sql, int size, fl_footprint *made) {
 	fl_enter(c);
 	begin(c, 0);
+	c->took_string = 0;
 	fl_prepared p = {0};
 	compilation x = {.db = c->db, .sql = sql, .tail = sql, .size = size};
 	c->noting = made;

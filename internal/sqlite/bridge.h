@@ -84,10 +84,13 @@ typedef struct {
 	int rolled_back; // the whole transaction, on purpose or not
 	int stopped;
 	int watched, saw_smallest; // see smallest.go
+	int took_string; // SQLite has taken a name in double quotes for one: see quotes.go
 	int counting; // it is an INSERT, UPDATE or DELETE
 	int64_t changes_before; // SQLite's own counters when it began
 	int64_t total_before;
 	uint32_t scan_steps; // once it has ended
+	int traced; // see fl_expect_flush
+	int64_t rowid_before_flush;
 	int recompiled; // how often SQLite has compiled it again
 	int autocommit;
 	int foreign_keys; // whether they were enforced when it began: VACUUM turns them off on its way
@@ -143,6 +146,7 @@ void fl_set_used(fl_conn *c, int64_t used);
 int64_t fl_memory_in_use(void);
 int fl_starve(fl_conn *c);
 int fl_install_counters(fl_conn *c);
+void fl_expect_flush(fl_conn *c);
 void fl_load_counters(fl_conn *c);
 void fl_save_counters(fl_conn *c, sqlite3_stmt *s);
 

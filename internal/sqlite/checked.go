@@ -65,6 +65,7 @@ func (k checked) Scratch(sql string) (schema.DB, func(), error) {
 	if err != nil {
 		return schema.DB{}, nil, err
 	}
+	scratch.guard.quotes.lenient = true
 	scratch.StartClock(time.Duration(k.c.c.time_limit))
 	if err := cmp.Or(scratch.runAll("BEGIN"), scratch.Query(sql, nil, nil)); err != nil {
 		scratch.Close()

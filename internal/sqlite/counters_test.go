@@ -25,3 +25,16 @@ func TestOnlyAStatementWhoseTriggersCountPaysForTheSessionsCount(t *testing.T) {
 	run(t, c, "INSERT INTO t VALUES (2)")
 	expect(t, c, "SELECT max(n) FROM log", "7")
 }
+
+// At a savepoint, FTS4 writes its index by an INSERT of its own, after which stock SQLite answers zero.
+func TestAFullTextTableLeavesTheLastRowID(t *testing.T) {
+	for _, sql := range []string{
+		"ALTER TABLE t ADD b DEFAULT 0; SELECT last_insert_rowid()",
+		"SAVEPOINT s; SELECT last_insert_rowid()",
+		"UPDATE t SET a = abs(a); SELECT last_insert_rowid()",
+		"INSERT INTO t VALUES (last_insert_rowid()), (-1); SELECT max(a) FROM t",
+	} {
+		c := open(t, new(memFile), "CREATE TABLE t(a UNIQUE)", "CREATE VIRTUAL TABLE docs USING fts4(a)")
+		expect(t, c, "BEGIN; INSERT INTO docs VALUES ('a'); INSERT INTO t(rowid) VALUES (7);"+sql, "7")
+	}
+}

@@ -43,7 +43,7 @@ func TestNoIndexHoldsJSONBThatDependsOnHowItsTextWasMade(t *testing.T) {
 		"t(a, b, jsonb UNIQUE, g JSONB AS (json(a)) STORED UNIQUE)":        "",
 	} {
 		file := new(memFile)
-		c := open(t, file)
+		c := openLenient(t, file)
 		expect(t, c, "CREATE TABLE "+sql, want)
 		if want != "" {
 			continue

@@ -60,6 +60,8 @@ func (c migrating) run(args []Value) (err error) {
 	if len(args) != 1 || json.Unmarshal(args[0].Bytes, &m) != nil || !c.Writing() {
 		return result.Refused("a migration needs its steps, and a transaction that writes")
 	}
+	c.guard.quotes.migrating = true
+	defer func() { c.guard.quotes.migrating = false }()
 	var before schema.Violations
 	if m.ChecksKeys {
 		if before, err = c.Schema().Violations(); err != nil {

@@ -68,3 +68,9 @@ func judgePragma(name, argument string, hasArgument bool) (refusal string, skip 
 	}
 	return "PRAGMA " + name + " cannot be changed", false
 }
+
+// ReportLimit has PRAGMA max_page_count answer as after LimitSize, at no cost to a connection that only reads.
+func (c *Conn) ReportLimit(size int64) { c.guard.sizeLimit = size }
+
+const reportedLimit = `SELECT max(min(%d / page_size, %d), page_count, 1) AS max_page_count
+	FROM pragma_page_size, pragma_page_count`

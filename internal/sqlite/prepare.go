@@ -135,6 +135,13 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	} else if verb != BeginReadOnly {
 		sql, rest = sql[:used], sql[used:]
 	}
+	if err = checkQuotes(c, sql); err == nil {
+		err = checkSound(c, sql, verb)
+	}
+	if err != nil {
+		s.Release()
+		return nil, nil, err
+	}
 	var other []byte
 	if c.guard.instead != "" && !s.IsExplain() {
 		other = []byte(c.guard.instead)
@@ -176,6 +183,9 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		w := sqltext.Words(sqltext.SkipEmpty(sql))
 		w.Take("SAVEPOINT")
 		s.savepoint = string(w.Next())
+	}
+	if verb == define && schema.HasLateNames(string(sql)) {
+		s.lateNames = string(sql)
 	}
 	if verb == with {
 		if s.verb = Change; s.readOnly {

@@ -150,5 +150,26 @@ func TestATableThatCannotBeRepairedHoldsUpNoOther(t *testing.T) {
 	if repaired, err := schema.Repair(c.Schema()); err != nil || len(repaired) != 2 || repaired[0].Err == nil || repaired[1].Err != nil {
 		t.Errorf("%v, %v", repaired, err)
 	}
-	expect(t, c, "SELECT count(*) FROM t; PRAGMA integrity_check(u)", "2 'ok'")
+	expect(t, c, "SELECT count(*) FROM t NOT INDEXED; PRAGMA integrity_check(u)", "2 'ok'")
+
+	const search = "SELECT count(*) FROM t WHERE round(a, 0) = 0"
+	for _, c := range []*Conn{c, open(t, &memFile{data: file.data})} {
+		for _, sql := range []string{search, "INSERT INTO t VALUES (0)", "ALTER TABLE t RENAME TO v", "BEGIN; DROP INDEX i; ROLLBACK;" + search} {
+			expect(t, c, sql, "SQLITE_ERROR")
+		}
+	}
+	expect(t, c, "DROP INDEX i; DELETE FROM t WHERE a = 0.2; CREATE UNIQUE INDEX i ON t(round(a, 0));"+search, "1")
+}
+
+func TestARepairCoversJSONBAndSecureDeletion(t *testing.T) {
+	file := new(memFile)
+	c := open(t, file, "CREATE TABLE t(a)", "CREATE INDEX i ON t(jsonb_extract(a, '$.o'))", `INSERT INTO t VALUES ('{"o":[1],"p":[2]}')`,
+		"CREATE VIRTUAL TABLE f USING fts5(a)", "INSERT INTO f(f, rank) VALUES ('secure-delete', 1)", "INSERT INTO f VALUES ('w'), ('w')")
+	c.setOption(defensive, false)
+	run(t, c, "DELETE FROM f_content WHERE id = 2", "DELETE FROM f_docsize WHERE id = 2")
+	c = open(t, &memFile{data: asForeign(bytes.ReplaceAll(file.data, []byte("$.o"), []byte("$.p")))})
+	if repaired, err := schema.Repair(c.Schema()); err != nil || len(repaired) != 2 {
+		t.Errorf("%v, %v", repaired, err)
+	}
+	expect(t, c, "SELECT count(*) FROM f('w');"+integrity, "1 'ok'")
 }

@@ -4,6 +4,8 @@ package sqlite
 import "C"
 
 import (
+	"fmt"
+	"math"
 	"runtime/cgo"
 	"slices"
 	"strings"
@@ -31,6 +33,9 @@ type guard struct {
 	compiling bool // and not running
 	defined   bool // the open transaction may have changed the schema
 	joins     storedJoins
+	quotes    quoteGuard
+	unsound   unsoundGuard
+	sizeLimit int64 // see Conn.ReportLimit
 	sighting
 
 	// These wait for Conn.Leave.
@@ -154,6 +159,8 @@ func (c *Conn) admitPragma(name string, argument *C.char) bool {
 		c.guard.instead = "SELECT * FROM pragma_compile_options"
 	case name == "journal_mode": // see Conn.journalMode. The answer of vfs.c has no name.
 		c.guard.instead = "SELECT 'memory' AS journal_mode"
+	case name == "max_page_count" && argument == nil && c.guard.sizeLimit > 0:
+		c.guard.instead = fmt.Sprintf(reportedLimit, c.guard.sizeLimit, math.MaxInt32)
 	case skip && pragmaRules[name] == pragmaAnswering:
 		c.guard.instead = "PRAGMA " + name
 	}

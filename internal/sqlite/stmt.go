@@ -49,6 +49,7 @@ type Stmt struct {
 	dropped      string          // the table, of a DROP TABLE
 	altered      string          // the table, of one of SQLite's own ALTER TABLEs
 	created      string          // the table, of a CREATE TABLE or CREATE INDEX
+	lateNames    string          // its text, if that has such: see schema.HasLateNames
 	alteration   *schema.Alteration
 	removal      schema.Removal
 	footprint    []prefetch.Span // of s
@@ -163,7 +164,7 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		if s.fillsTable() {
 			return s.fillTable(args)
 		}
-		return s.define(args)
+		return s.runDefinition(args)
 	case migration:
 		return false, migrating{c}.run(args)
 	}

@@ -80,7 +80,7 @@ func TestWhateverThisVersionStoredIsTaken(t *testing.T) {
 	for _, source := range types {
 		for _, stored := range types {
 			file := new(memFile)
-			c := open(t, file, fmt.Sprintf("CREATE TABLE t(id INTEGER PRIMARY KEY, a %[1]s, v %[2]s AS (a)"+
+			c := openLenient(t, file, fmt.Sprintf("CREATE TABLE t(id INTEGER PRIMARY KEY, a %[1]s, v %[2]s AS (a)"+
 				columns+")", source, stored))
 			for _, value := range values {
 				run(t, c, "INSERT INTO t(a) VALUES ("+value+")")

@@ -18,7 +18,7 @@ func TestNoIndexSeesThatAColumnCameFromJSON(t *testing.T) {
 		"CREATE TABLE t(a, b, g AS (json_array(a)), h AS (g), UNIQUE(b, h))": refusal,
 		"CREATE TABLE t(a, b, stored AS (json_array(a)) UNIQUE)":             refusal,
 		"CREATE TABLE t(a, b, g AS (json_array(a) ) STORED UNIQUE)":          refusal,
-		"CREATE TABLE t(a, b UNIQUE CHECK (json_array(a) > ''))":             "",
+		"CREATE TABLE t(a, b UNIQUE CHECK (json_array(a || '') > ''))":       "",
 		"CREATE TABLE t(a, b UNIQUE, g AS (json_array(a)))":                  "",
 
 		table + "ALTER TABLE t ADD g AS (json_quote(a)); CREATE INDEX i ON t(G)":    refusal,
@@ -52,7 +52,7 @@ func TestNoIndexSeesThatAColumnCameFromJSON(t *testing.T) {
 		}
 	}
 	for sql, want := range cases {
-		c := open(t, new(memFile))
+		c := openLenient(t, new(memFile))
 		expect(t, c, sql, want)
 		ask(c, "INSERT INTO t VALUES (json('[1]'), 1)")
 		if got := ask(c, integrity); got != "'ok'" {
@@ -113,7 +113,7 @@ func TestAnUpdateLeavesNoIndexOnAStoredColumnBehind(t *testing.T) {
 		quotes + index + "ALTER TABLE t RENAME b TO b; ALTER TABLE t ADD z":                     "",
 		`CREATE TABLE t(a, b, c, g AS ("c") STORED);` + index + `ALTER TABLE t RENAME c TO "z"`: "",
 	} {
-		c := open(t, new(memFile))
+		c := openLenient(t, new(memFile))
 		expect(t, c, sql, want)
 		ask(c, row)
 		expect(t, c, "UPDATE t SET b = 1", "")
@@ -165,5 +165,18 @@ func TestNoForeignKeySeesThatAColumnCameFromJSON(t *testing.T) {
 		expect(t, c, sql, want)
 		ask(c, "INSERT INTO t(a) VALUES (json('[1]')); UPDATE t SET b = NULL")
 		expect(t, c, "PRAGMA foreign_key_check", "")
+	}
+}
+
+func TestNoCheckMaySeeASubtype(t *testing.T) {
+	const check = "CHECK (json_object('doc', doc) ->> '$.doc.cents' IS NOT NULL)"
+	c := open(t, new(memFile), "CREATE TABLE t (doc CHECK (json_valid(doc) AND json_array(json(doc)) NOT NULL))")
+	for _, sql := range []string{
+		"CREATE TABLE u (doc " + check + ")", "ALTER TABLE t ADD n " + check, "ALTER TABLE t ALTER COLUMN doc TO doc " + check,
+		"CREATE TABLE v (doc, list AS (json_array(doc)), CHECK (list ->> '$[0].cents' NOT NULL))",
+	} {
+		if err := c.Query(sql, nil, nil); err == nil || !strings.Contains(err.Error(), "json(doc)") {
+			t.Errorf("%s: %v", sql, err)
+		}
 	}
 }

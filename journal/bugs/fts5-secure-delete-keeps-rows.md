@@ -14,7 +14,7 @@ plain connection, 73 of 240 spoiled their index under the old version, and none 
 **Test.** `database.TestASearchFindsNoRowThatWasSecurelyDeleted`.
 
 **Cost.** This SQLite refuses every new index on a table that holds a virtual table's data, where Flotilla refused only unique ones.
-An index that is spoiled already stays so, and is refused by an import if the table holds its own content:
+If the table holds its own content, an index that is spoiled already is rebuilt at the database's first call, and refused by an import:
 `INSERT INTO f(f) VALUES ('rebuild')` mends it. Speed was not measured.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

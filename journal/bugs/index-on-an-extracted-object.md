@@ -30,5 +30,5 @@ definitions and histories, two thirds of them begun by stock SQLite, none left a
   of an earlier build, if the column's own definition edits a long text.
 - Where the definition itself edits a long text, as in `jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o')`, the bytes now differ from stock SQLite's, whose `integrity_check` then [complains of an export](stock-sqlite-disagrees-with-an-index-on-edited-json.md).
 
-**Remedy.** Nothing is mended in a database that an earlier build wrote and that stays in its directory. If it has an index on objects or arrays from `jsonb_extract()`, run `REINDEX`.
+**Remedy.** An index that an earlier SQLite wrote is rebuilt at the database's first call.
 If that is on a `STORED` column, drop it, `UPDATE` all rows, and create it again.

@@ -40,4 +40,4 @@ After a `SAVEPOINT`, or in any statement that may have to be undone alone, we an
 FTS5 has no such fault, and `RETURNING` is not affected.
 
 f13d00f mended it, by tracing the hidden `INSERT` and putting the rowid back. Every comparison with stock SQLite then failed now and then, and its reference needed the same mending.
-That was undone: the promise is stock SQLite's answers, and a reference that we correct checks less. Unlike [the number below all integers](sqlite-version.md), this fault damages no file.
+That was undone, and [later brought back](../bugs/fts4-zeroes-last-insert-rowid.md), since a wrong parent is worse. The reasons for undoing it: the promise is stock SQLite's answers, and a reference that we correct checks less. Unlike [the number below all integers](sqlite-version.md), this fault damages no file.

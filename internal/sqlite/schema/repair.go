@@ -33,7 +33,7 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 	}
 	var tables []Object
 	for _, o := range objects {
-		if o.Type != "table" || o.virtual {
+		if o.Type != "table" || o.virtual && (o.Module() != "FTS5" || !isSelfContained(o.SQL)) {
 			continue
 		}
 		if exposed, err := mayDrift(c, o, o.indexesIn(objects)); err != nil {
@@ -59,6 +59,11 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 			} else if changed || err != nil {
 				repaired = append(repaired, Repaired{table.Name, err})
 			}
+			if err != nil && !table.virtual {
+				if err := noteUnsound(c, table.Name); err != nil {
+					return err
+				}
+			}
 		}
 		version, err := c.number("PRAGMA user_version") // set again, to have the header written
 		return cmp.Or(err, c.runAll(fmt.Sprint("PRAGMA user_version = ", version)))
@@ -68,6 +73,10 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 
 // mayDrift reports whether a table has an index or a stored column that two versions could compute differently.
 func mayDrift(c DB, table Object, indexes []Object) (bool, error) {
+	if table.virtual { // before 3.55.0, this option left deleted words in the index
+		secure, err := c.exists("SELECT 1 FROM main." + sqltext.Quoted(table.Name+"_config") + " WHERE k = 'secure-delete'")
+		return secure, unlessItsOwn(err)
+	}
 	if slices.ContainsFunc(indexes, func(x Object) bool { return testsValue(conditionOf(x.SQL), true) }) ||
 		slices.ContainsFunc(keptExpressions(table, indexes), func(sql string) bool {
 			return calculates(sql) || parsesJSON(sql) || testsValue(sql, false)
@@ -144,6 +153,9 @@ func affinityOf(declType string) affinity {
 // repairTable rebuilds a table's indexes if one disagrees with its rows. It then writes anew the
 // rows that any UPDATE would change, which would not tell the indexes unless it named every column.
 func repairTable(c DB, table Object, indexes []Object) (changed bool, _ error) {
+	if table.virtual {
+		return rebuildIfSpoiled(c, table.Name)
+	}
 	changed, err := reindexIfSpoiled(c, table.Name)
 	if err != nil {
 		return changed, err
@@ -164,6 +176,16 @@ func repairTable(c DB, table Object, indexes []Object) (changed bool, _ error) {
 		_, err = reindexIfSpoiled(c, table.Name)
 	}
 	return true, err
+}
+
+// rebuildIfSpoiled is for a full-text table that has its own content.
+func rebuildIfSpoiled(c DB, table string) (spoiled bool, _ error) {
+	name := sqltext.Quoted(table)
+	err := c.Query("PRAGMA main.integrity_check("+name+")", func(row result.Row) { spoiled = row.Text(0) != "ok" })
+	if err == nil && spoiled {
+		err = c.runAll(fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", name))
+	}
+	return spoiled, err
 }
 
 func reindexIfSpoiled(c DB, table string) (spoiled bool, _ error) {

@@ -95,6 +95,15 @@ func checkSubtypes(table string, indexes ...string) error {
 		generated.check(expressions, keys), virtual.check(nil, notNull))
 }
 
+// checkChecks fails if one of a table's CHECKs could see the subtype of a column, and so pass a row that breaks it once stored.
+func checkChecks(table string) error {
+	var expressions []string
+	for _, check := range sqltext.Clauses(table, "CHECK") {
+		expressions = append(expressions, check.Of(table))
+	}
+	return generatedColumns(table).check(expressions, nil)
+}
+
 // childColumns returns the columns that the FOREIGN KEYs among these constraints bind.
 func childColumns(constraints string) (names []string) {
 	for w := sqltext.Words(constraints); len(w) > 0; {
@@ -116,7 +125,7 @@ func (t indexedTable) check(expressions, constraints []string) error {
 	}
 	for i := 0; i < len(expressions); i++ {
 		if function, column := t.exposed(expressions[i]); function != "" {
-			return result.Refused(fmt.Sprintf("an index, key or NOT NULL that depends on %[1]s(%[2]s) would miss rows "+
+			return result.Refused(fmt.Sprintf("an index, key, CHECK or NOT NULL that depends on %[1]s(%[2]s) would miss rows "+
 				"whose %[2]s came from a JSON function; pass it json(%[2]s), %[2]s || '' or %[2]s + 0",
 				function, fmt.Sprintf("%.80s", column)))
 		}
@@ -209,7 +218,7 @@ func (t indexedTable) exposed(sql string) (function, column string) {
 // whether that is an index that reads staleColumns.
 func (c DB) CheckCreation(table, sql string) (readsStale bool, _ error) {
 	if w := sqltext.Words(sql); w.Take("CREATE") && w.Take("TABLE") {
-		return false, cmp.Or(checkSubtypes(sql), checkEditedJSON(sql, indexesAndKeys(Object{SQL: sql}, nil)))
+		return false, cmp.Or(checkSubtypes(sql), checkChecks(sql), checkEditedJSON(sql, indexesAndKeys(Object{SQL: sql}, nil)))
 	}
 	if shadow, err := c.IsShadow(table); shadow || err != nil { // whose REPLACEs a UNIQUE one would lead astray
 		return false, cmp.Or[error](err, &result.Error{Code: result.CodeError, Message: "table " + table + " may not be indexed"})

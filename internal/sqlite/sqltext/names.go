@@ -54,3 +54,20 @@ func MentionsReserved(sql []byte) bool {
 func endsInWord(sql []byte) bool {
 	return len(sql) > 0 && sql[len(sql)-1] < 0x80 && IsWordByte(sql[len(sql)-1])
 }
+
+// Backticked returns sql with backticks around each name that stands in double quotes and is not spared, and those names.
+func Backticked(sql string, spared func(name string) bool) (_ string, names map[string]bool) {
+	var b strings.Builder
+	names, done := map[string]bool{}, 0
+	for w := Words(SkipSpace([]byte(sql))); len(w) > 0 && w[0] != 0; {
+		at := len(sql) - len(w)
+		token := Words(w.Next())
+		if end := at + len(token); token[0] == '"' {
+			if name := token.Name(); !spared(name) {
+				b.WriteString(sql[done:at] + " `" + strings.ReplaceAll(name, "`", "``") + "` ")
+				names[name], done = true, end
+			}
+		}
+	}
+	return b.String() + sql[done:], names
+}
