@@ -50,14 +50,7 @@ func checkImport(f importFile, checkTime time.Duration) error {
 		return err
 	}
 	limit := cmp.Or(checkTime, DefaultImportCheckTime) + time.Duration(size)*importTimePerByte
-	outcome := make(chan error)
-	go func() {
-		thread := lockThread()
-		defer thread.release()
-		thread.lowerIfBusy(writerNiceness)
-		outcome <- checkContent(f, f.Dir, limit, size < received)
-	}()
-	if err = <-outcome; err == schema.ErrSlowCheck {
+	if err = atLowPriority(func() error { return checkContent(f, f.Dir, limit, size < received) }); err == schema.ErrSlowCheck {
 		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
 			"a node that is less busy or has a higher --import-check-time",
 			schema.ErrSlowCheck.Message, limit.Round(time.Second))}

@@ -43,8 +43,8 @@ var otherLedgers = []string{
 	"schema_migrations", "seaql_migrations", "sequelizemeta",
 }
 
-// leftAlone starts the refusal of a database that has another tool's record, and none of ours.
-const leftAlone = "left alone, since another tool has migrated it"
+// leftAlone starts the refusal of a database that may have had migrations, and has no ledger.
+const leftAlone = "left alone, since another tool"
 
 // A Mark stands for a migration that a database has had by other means.
 type Mark struct {
@@ -129,32 +129,44 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, _ error
 	return err == nil, err
 }
 
-func (m *Migrator) tables(ctx context.Context, db directory.Entry) (names []string, _ error) {
-	results, err := m.exec(ctx, db, hrana.SQL(listTables))
+func (m *Migrator) tables(ctx context.Context, db directory.Entry) ([]string, error) {
+	return m.firstColumn(ctx, db, listTables)
+}
+
+func (m *Migrator) firstColumn(ctx context.Context, db directory.Entry, sql string) (texts []string, _ error) {
+	results, err := m.exec(ctx, db, hrana.SQL(sql))
 	if err != nil {
 		return nil, err
 	}
 	for _, row := range results[0].Rows {
-		names = append(names, row[0].Text())
+		texts = append(texts, row[0].Text())
 	}
-	return names, nil
+	return texts, nil
 }
 
-// checkUnclaimed refuses for a database without a ledger, if another tool has migrated it.
 func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry) error {
-	tables, err := m.tables(ctx, db)
+	return checkUnclaimed(db.Schema.Migrated == directory.PastUnknown, func(sql string) ([]string, error) {
+		return m.firstColumn(ctx, db, sql)
+	})
+}
+
+// checkUnclaimed refuses for a database without a ledger, if another tool has or may have migrated it.
+func checkUnclaimed(imported bool, firstColumn func(sql string) ([]string, error)) error {
+	const advice = "; say how far with 'flotilla migrate --applied-through MIGRATION', or none"
+	tables, err := firstColumn(listTables)
 	for _, table := range tables {
 		name := strings.ToLower(table)
 		if !slices.Contains(otherLedgers, name) || len(name) != len(table) {
 			continue
 		}
-		results, err := m.exec(ctx, db, hrana.SQL("SELECT 1 FROM "+name+" LIMIT 1"))
-		if err != nil {
+		if rows, err := firstColumn("SELECT '' FROM " + name + " LIMIT 1"); err != nil {
 			return err
-		} else if len(results[0].Rows) > 0 {
-			return refusal(fmt.Sprintf("%s (see its table %s); say how far with "+
-				"'flotilla migrate --applied-through MIGRATION', or none", leftAlone, name))
+		} else if len(rows) > 0 {
+			return refusal(fmt.Sprintf("%s has migrated it (see its table %s)%s", leftAlone, name, advice))
 		}
+	}
+	if imported && len(tables) > 0 {
+		return refusal(leftAlone + " may have migrated it before its import" + advice)
 	}
 	return err
 }
@@ -216,6 +228,7 @@ func (m *Migrator) failedAt(ctx context.Context, r record, refusals int, spared 
 func (m *Migrator) Admit(ctx context.Context, name string, f *disk.Temp, past cluster.Past) (
 	ran func(context.Context) []string, err error) {
 	var had []string
+	pastUnknown := false
 	ran = func(ctx context.Context) []string {
 		has, _ := within(ctx, func(ctx context.Context) ([]string, error) { return m.Applied(ctx, name) })
 		return slices.DeleteFunc(has, func(name string) bool { return slices.Contains(had, name) })
@@ -229,7 +242,7 @@ func (m *Migrator) Admit(ctx context.Context, name string, f *disk.Temp, past cl
 			return err
 		}
 		marks, err := m.marksFor(ctx, name, past.AppliedThrough)
-		if err != nil || marks == nil || tables == 0 {
+		if pastUnknown = marks == nil; err != nil || pastUnknown || tables == 0 {
 			return err
 		}
 		for _, mark := range marks {
@@ -245,6 +258,9 @@ func (m *Migrator) Admit(ctx context.Context, name string, f *disk.Temp, past cl
 		}
 		return run(file, adopting(marks))
 	})
+	if err == nil && pastUnknown {
+		_, err = within(ctx, func(ctx context.Context) (any, error) { return nil, m.cluster.Directory().NotePastUnknown(ctx, name) })
+	}
 	if err != nil && !errors.Is(err, cluster.ErrInvalid) {
 		err = systemsql.Harmless(err)
 	}

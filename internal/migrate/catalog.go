@@ -68,6 +68,15 @@ func (c *catalog) holds(database string) bool {
 	return found
 }
 
+// uncontested returns the released migrations up to one that is being corrected. Each run of that must be noted in the root.
+func (c *catalog) uncontested() history {
+	h := c.released()
+	if i := slices.IndexFunc(h, func(r record) bool { return c.tried[r.id] > 0 }); i >= 0 {
+		return h[:i]
+	}
+	return h
+}
+
 // upTo returns the history up to and including a migration.
 func (c *catalog) upTo(name string) (history, error) {
 	if slices.Contains(c.withdrawn, name) {

@@ -139,11 +139,7 @@ func (cs *catalogStore) updateCopy(ctx context.Context, s topology.Shard, rescue
 	for _, row := range results[len(createCopy)+1].Rows {
 		has[row[0].Int] = true
 	}
-	// While one is being corrected, each run of it must be noted in the root.
-	h := c.released()
-	if i := slices.IndexFunc(h, func(r record) bool { return c.tried[r.id] > 0 }); i >= 0 {
-		h = h[:i]
-	}
+	h := c.uncontested()
 	lacking := slices.DeleteFunc(h.ids(), func(id int64) bool { return has[id] })
 	for ids := range slices.Chunk(lacking, scriptsAtOnce) {
 		rows, err := readScripts(ctx, cs.root, ids)

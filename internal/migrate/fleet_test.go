@@ -22,6 +22,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -358,5 +359,30 @@ func TestAMigrationIsNotStoppedByRowsThatNobodyReads(t *testing.T) {
 	must(0, f.submit("m", "UPDATE t SET n = n RETURNING *; SELECT * FROM t"))
 	if status := f.work(); status.Done != 1 {
 		t.Errorf("%+v", status)
+	}
+}
+
+// crowded is a fleet in which each database's first migration runs out of time.
+type crowded struct {
+	*fleet
+	tried sync.Map
+}
+
+func (c *crowded) ExecIf(ctx context.Context, db directory.Entry, begin []hrana.Statement, check func() error,
+	rest []hrana.Statement) error {
+	if _, again := c.tried.LoadOrStore(db.Name, nil); !again {
+		return &hrana.Error{Code: sqlite.ErrTimeLimit.Code, Message: sqlite.ErrTimeLimit.Message}
+	}
+	return c.fleet.ExecIf(ctx, db, begin, check, rest)
+}
+
+func TestADatabaseThatRanOutOfTimeBesideOthersIsTriedAlone(t *testing.T) {
+	f := startFleet(t)
+	f.Migrator = New(&crowded{fleet: f}, quiet)
+	f.create("a", table)
+	f.create("b", table)
+	must(0, f.submit("1", insert))
+	if s := f.work(); s.Done != 2 {
+		t.Errorf("%+v", s)
 	}
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 const (
@@ -38,6 +39,8 @@ const (
 	// Each cell's work is paced twice: by a rate, and by a window that slows it when the nodes are busy.
 	visitInterval = time.Second / 400
 	visitsAtOnce  = 16
+	// maxLoneTimeouts is how many databases in a row may run out of time alone before the migration is taken to be at fault.
+	maxLoneTimeouts = 3
 	// pageSize bounds the visits that are repeated if a steward dies.
 	pageSize = 500
 	// A large fleet would take hours at that pace. So with each speedUpEvery visits of a sweep, those three grow by
@@ -320,8 +323,14 @@ func (m *Migrator) reading(ctx context.Context, database string, copied bool) (*
 }
 
 // visitAll takes databases through h and tells the directory. One that does not answer stays
-// behind, and so is found again.
-func (m *Migrator) visitAll(ctx context.Context, h history, entries []directory.Entry) {
+// behind, and so is found again. It returns the error of the first of those.
+func (m *Migrator) visitAll(ctx context.Context, h history, entries []directory.Entry) error {
+	visit := func(i int) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, visitPatience)
+		defer cancel()
+		entries[i].Schema, err = m.visit(ctx, entries[i], h)
+		return err
+	}
 	var visits errgroup.Group
 	speed := max(1, (len(entries)+pageSize-1)/pageSize)
 	visits.SetLimit(speed * visitsAtOnce)
@@ -330,19 +339,26 @@ func (m *Migrator) visitAll(ctx context.Context, h history, entries []directory.
 		if i > 0 && i%speed == 0 {
 			<-pace
 		}
-		visits.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, visitPatience)
-			defer cancel()
-			entries[i].Schema, _ = m.visit(ctx, entries[i], h)
-			return nil
-		})
+		visits.Go(func() error { return visit(i) })
 	}
-	visits.Wait()
+	err := visits.Wait()
+	// They may have used up each other's time.
+	timedOut := func(i int) bool { return entries[i].Schema.Refusal == sqlite.ErrTimeLimit.Message }
+	for i, inARow := 0, 0; len(entries) > 1 && i < len(entries) && inARow < maxLoneTimeouts; i++ {
+		if !timedOut(i) {
+			continue
+		}
+		err, inARow = cmp.Or(visit(i), err), inARow+1
+		if !timedOut(i) {
+			inARow = 0
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	m.cluster.Directory().NoteSchemas(ctx, slices.DeleteFunc(entries, func(e directory.Entry) bool {
 		return e.Schema == directory.Schema{}
 	}))
+	return err
 }
 
 // within gives up on a step that the cluster does not answer soon.
@@ -350,31 +366,6 @@ func within[T any](ctx context.Context, step func(context.Context) (T, error)) (
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return step(ctx)
-}
-
-// CatchUp gives a database that was just created or imported every released migration, so that
-// its first user finds the current schema. If it cannot, the next sweep does.
-func (m *Migrator) CatchUp(ctx context.Context, database string) {
-	m.bringLevel(context.WithValue(ctx, arriving{}, true), database)
-}
-
-// bringLevel is CatchUp for any database.
-func (m *Migrator) bringLevel(ctx context.Context, database string) {
-	c, err := m.readingFor(ctx, database)
-	if err != nil {
-		m.log.Warn("a new database has to wait for its migrations", "database", database,
-			"error", err)
-	}
-	if err != nil || len(c.released()) == 0 || m.catchUps.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer m.catchUps.Release(1)
-	entry, err := within(ctx, func(ctx context.Context) (directory.Entry, error) {
-		return m.find(ctx, database)
-	})
-	if err == nil {
-		m.visitAll(ctx, c.released(), []directory.Entry{entry})
-	}
 }
 
 // readingFor returns all that has been released to a database: from its shard's copy if that is sure to

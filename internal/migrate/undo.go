@@ -83,12 +83,11 @@ func (m *Migrator) Restored(ctx context.Context, database string) error {
 		if err != nil {
 			return err
 		}
-		db.Schema = directory.Schema{}
+		db.Schema = directory.Schema{Migrated: min(db.Schema.Migrated, 0)}
 		m.cluster.Directory().NoteSchemas(ctx, []directory.Entry{db})
 		// Only the next note can stem from a visit before the restore.
 		if now, err := m.find(ctx, database); err == nil && (now.Noted > db.Noted+1 || now.Noted > db.Noted && now.Schema == db.Schema) {
-			m.bringLevel(ctx, database)
-			return nil
+			return m.bringLevel(ctx, database)
 		}
 	}
 	return errors.New("the directory does not take the change")

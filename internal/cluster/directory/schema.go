@@ -19,6 +19,16 @@ type Schema struct {
 	Refusal  string // SQLite's reason
 }
 
+// PastUnknown is the Migrated of a database that was imported with tables and no word of its migrations.
+const PastUnknown = -1
+
+// NotePastUnknown is for a database that is being created.
+func (d *Directory) NotePastUnknown(ctx context.Context, name string) error {
+	_, err := d.change(ctx, name, hrana.SQL(`UPDATE databases SET migrated = ?2 WHERE name = ?1 AND state = 1 AND `+owned,
+		name, PastUnknown))
+	return err
+}
+
 // Behind is List for the databases that lack migration target and have refused none of current.
 func (d *Directory) Behind(ctx context.Context, target int64, current []int64, after string,
 	limit int) ([]Entry, bool, error) {

@@ -43,7 +43,7 @@ func (d *Directory) Succeed(ctx context.Context, old uint64, next Entry) (Entry,
 		hrana.SQL(`INSERT OR IGNORE INTO deletions SELECT id, hash, NULL, `+lastDeletion+` + 1, ?5
 			FROM databases WHERE`+current, next.Name, old, generationShift, generation, Rescued),
 		hrana.SQL(`UPDATE databases SET id = ?5, nodes = ?6, nodes_at = 0, not_before = max(not_before, ?7),
-			migrated = 0, refused = 0, refusal = '', rescues = ?8 WHERE`+current,
+			migrated = min(migrated, 0), refused = 0, refusal = '', rescues = ?8 WHERE`+current,
 			next.Name, old, generationShift, generation,
 			next.Group, strings.Join(next.Nodes, " "), next.NotBefore, next.Rescues),
 		forgetTerms(old))

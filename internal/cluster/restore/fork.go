@@ -271,10 +271,15 @@ func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, settings mu
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
+	if err := b.migrate(ctx, c, f, ""); err != nil {
+		return err
+	}
 	if err := b.create(ctx, c.Name, f, settings, founded); err != nil {
 		return err
 	}
-	b.o.Migrations.CatchUp(ctx, c.Name)
+	if err := b.o.Migrations.CatchUp(ctx, c.Name); err != nil {
+		return err
+	}
 	b.AwaitSaved(ctx, c.Name) // or for a moment the backup would have only an earlier database of the name
 	return nil
 }

@@ -86,7 +86,8 @@ type Migrations interface {
 	InstallMigrations(ctx context.Context, saved json.RawMessage, later ...json.RawMessage) error
 	// Pending returns the migrations that a file would get under a name.
 	Pending(ctx context.Context, name string, f *disk.Temp) ([]string, error)
-	CatchUp(ctx context.Context, name string)
+	tenants.Migrations
+	CatchUp(ctx context.Context, name string) error
 	// These are for undoing a migration.
 	UseBookmarks(func(context.Context, directory.Entry) (string, error))
 	Before(ctx context.Context, name, migration string) (bookmark string, _ error)

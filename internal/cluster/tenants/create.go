@@ -63,7 +63,9 @@ func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader, admit func
 	}
 	// This mostly waits, so it holds no place in the queue.
 	if t.created != nil {
-		t.created(ctx, db.Name)
+		if err := t.created(ctx, db.Name); err != nil {
+			return "", err
+		}
 	}
 	return t.members.HTTPAddress(cr.sites[0].Node), nil
 }
@@ -95,6 +97,9 @@ func (cr *creation) run(ctx context.Context, db Ref, file io.Reader) error {
 	err := db.Check(cr.entry.ID()) // the reservation keeps that from changing
 	if err == nil {
 		err = cr.receive(file)
+	}
+	if err == nil && cr.restored == nil && cr.migrations != nil {
+		err = cr.migrate(ctx)
 	}
 	if err == nil {
 		// From here on it does not matter whether the caller stays. Giving up on a node that is
@@ -184,6 +189,25 @@ func (cr *creation) receive(file io.Reader) (err error) {
 		return systemsql.Harmless(err)
 	}
 	return cr.admit(cr.file)
+}
+
+// migrate gives the database its migrations, and for that a file if it has none.
+func (cr *creation) migrate(ctx context.Context) error {
+	open := func() (_ *disk.Temp, err error) {
+		if cr.file == nil {
+			cr.file, err = disk.NewTemp(cr.tempDir)
+		}
+		return cr.file, err
+	}
+	if err := cr.migrations.Prepare(ctx, cr.entry.Name, open, cr.space.Spool(io.Discard), ""); err != nil || cr.file == nil {
+		return err
+	}
+	if size, err := cr.file.Size(); err != nil || size > 0 {
+		return systemsql.Harmless(err)
+	}
+	cr.file.Close() // it has refused the first
+	cr.file = nil
+	return nil
 }
 
 // found makes the replicas. A node is asked only once for a group, so after a failure it starts

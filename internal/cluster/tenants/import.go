@@ -39,12 +39,14 @@ func (p Past) Query() url.Values {
 	return params
 }
 
-// Migrations is the part of a node that keeps imported databases from getting a migration twice.
+// Migrations is the part of a node that gives new databases each migration once.
 type Migrations interface {
 	// Admit changes the checked file as need be, or refuses it. Once the database has caught
 	// up, ran returns the migrations that this took.
 	Admit(ctx context.Context, name string, f *disk.Temp, past Past) (
 		ran func(context.Context) []string, _ error)
+	// Prepare gives a file the migrations that it lacks, and writes to room what they add to the disk.
+	Prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer, bookmark string) error
 }
 
 // OnImport sets who judges the files of [Tenants.Import]. Call it before any import.

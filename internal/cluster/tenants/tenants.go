@@ -56,9 +56,9 @@ type Tenants struct {
 
 	creating sync.Map // the ids of the groups that this node is creating now
 
-	created    func(ctx context.Context, name string) // may be nil
-	migrations Migrations                             // likewise
-	ended      func(End)                              // likewise
+	created    func(ctx context.Context, name string) error // may be nil
+	migrations Migrations                                   // likewise
+	ended      func(End)                                    // likewise
 
 	exportEdits []func(*sqlite.Conn) error
 }
@@ -75,7 +75,7 @@ func New(p Parts, tempDir string, checkTime time.Duration) *Tenants {
 
 // OnCreate sets work to do on each database created through this node, once it is usable and before
 // [Tenants.Create] returns. Call it before any creation.
-func (t *Tenants) OnCreate(f func(ctx context.Context, name string)) { t.created = f }
+func (t *Tenants) OnCreate(f func(ctx context.Context, name string) error) { t.created = f }
 
 // Serve answers other nodes from now on.
 func (t *Tenants) Serve() {

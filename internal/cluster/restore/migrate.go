@@ -1,0 +1,15 @@
+package restore
+
+import (
+	"context"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// migrate gives a state the migrations that it lacks, if that was asked for, before any client can write to it.
+func (b *Backup) migrate(ctx context.Context, c Copy, f *scratch, bookmark string) error {
+	if !c.Migrate {
+		return nil
+	}
+	return b.o.Migrations.Prepare(ctx, c.Name, func() (*disk.Temp, error) { return f.Temp, nil }, f.room, bookmark)
+}

@@ -1,0 +1,75 @@
+package database
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// ReworkImport is EditImport for a tenant's SQL, whose transactions may be long and larger than memory. What they
+// add to the disk is first written to room. It rolls back what work leaves open. After an error the file is of no use.
+func ReworkImport(ctx context.Context, f *disk.Temp, room io.Writer, work func(*sqlite.Conn)) error {
+	file := spillingFile{importFile{f}, room}
+	limit := DefaultImportCheckTime + time.Duration(file.Size())*importTimePerByte
+	err := atLowPriority(func() (err error) {
+		defer sqlite.Contain(&err)
+		return asSystem(file, FileOptions(f.Dir), limit, func(conn *sqlite.Conn) error {
+			defer context.AfterFunc(ctx, conn.Interrupt)()
+			work(conn)
+			conn.Rollback()
+			conn.Leave() // which checks that other connections can load the schema
+			return ctx.Err()
+		})
+	})
+	return cmp.Or(f.Err(), err)
+}
+
+// atLowPriority does some work on a thread that yields to tenants' calls.
+func atLowPriority(work func() error) error {
+	outcome := make(chan error)
+	go func() {
+		thread := lockThread()
+		defer thread.release()
+		thread.lowerIfBusy(writerNiceness)
+		outcome <- work()
+	}()
+	return <-outcome
+}
+
+// A spillingFile is a sqlite.Spiller.
+type spillingFile struct {
+	importFile
+	room io.Writer
+}
+
+func (f spillingFile) WriteAt(p []byte, offset int64) (int, error) {
+	if offset+int64(len(p)) > f.Size() {
+		if _, err := f.room.Write(p); err != nil {
+			return 0, err
+		}
+	}
+	return f.importFile.WriteAt(p, offset)
+}
+
+func (spillingFile) SpillAfter() int        { return 16 << 20 }
+func (spillingFile) BeforeWrite(bool) error { return nil }
+
+func (f spillingFile) Temp() sqlite.TempFile {
+	journal, err := disk.NewTemp(f.Dir)
+	if err != nil {
+		return unmadeFile{err}
+	}
+	return spillingFile{importFile{journal}, f.room}
+}
+
+// An unmadeFile fails as its creation has.
+type unmadeFile struct{ err error }
+
+func (f unmadeFile) ReadAt([]byte, int64) (int, error)  { return 0, f.err }
+func (f unmadeFile) WriteAt([]byte, int64) (int, error) { return 0, f.err }
+func (f unmadeFile) Truncate(int64) error               { return f.err }
+func (f unmadeFile) Close() error                       { return nil }

@@ -1,0 +1,133 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// A client that wrote to a database ahead of its migrations would have them run on new data. So a file gets them
+// before it becomes a database, or replaces one, and no failure can leave it half way. CatchUp follows, for one
+// that was released meanwhile, and to tell the directory. See journal/bugs/database-is-served-before-its-migrations.md.
+
+// arrivalPatience is how long a step is repeated after it has first failed.
+const arrivalPatience = 10 * time.Second
+
+func persist(ctx context.Context, step func() error) error {
+	err := step()
+	for failed := time.Now(); err != nil && time.Since(failed) < arrivalPatience && work.Sleep(ctx, tick/5); {
+		err = step()
+	}
+	return err
+}
+
+// Prepare gives the released migrations to a file that is about to be served under a name, up to one that it refuses.
+// It opens the file only if there are any, and writes to room what they add to the disk. bookmark, unless it is empty,
+// is that of the file's state, to which they can then be undone. After an error the file is of no use.
+func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer,
+	bookmark string) error {
+	if m.noneKnown() {
+		return nil
+	}
+	var c *catalog
+	if err := persist(ctx, func() (err error) { c, err = m.readingFor(ctx, name); return err }); err != nil {
+		return systemsql.Harmless(err)
+	}
+	h := c.uncontested()
+	if len(h) == 0 || c.holds(name) {
+		return nil
+	}
+	f, err := open()
+	if err != nil {
+		return systemsql.Harmless(err)
+	}
+	var failure error
+	for more := true; more && err == nil; {
+		err = database.ReworkImport(ctx, f, room, func(file *sqlite.Conn) { more, failure = applyNext(file, h, bookmark) })
+	}
+	// CatchUp meets a refusal again, and has it listed.
+	if _, refused := failure.(refusal); refused || errors.As(failure, new(*sqlite.Error)) {
+		failure = nil
+	}
+	if err = cmp.Or(err, failure); err != nil {
+		return fmt.Errorf("%w: giving %q its migrations: %v", cluster.ErrNotApplied, name, err)
+	}
+	return nil
+}
+
+// noneKnown reports whether this node has never heard of a released migration.
+func (m *Migrator) noneKnown() bool {
+	last := m.shared.latest.Load()
+	return m.cluster.Announced() == 0 && (last == nil || len(last.catalog.released()) == 0)
+}
+
+// applyNext reports whether it has given a file the first migration of h that it lacked.
+func applyNext(file *sqlite.Conn, h history, bookmark string) (bool, error) {
+	ledger, err := ledgerOf(file)
+	if err == nil && ledger == nil {
+		err = checkUnclaimed(false, func(sql string) (column []string, err error) {
+			err = file.Query(sql, nil, func(row *sqlite.Stmt) { column = append(column, row.Text(0)) })
+			return column, err
+		})
+	}
+	i := slices.IndexFunc(h, func(r record) bool { return !r.is(ledger[r.name]) })
+	if err != nil || i < 0 || ledger[h[i].name] != "" || h[i].invalid != nil || h[i:].checkOrder(ledger) != nil {
+		return false, err
+	}
+	steps, _ := transaction(h[i].script)
+	if h[i].vacuums {
+		steps = slices.Insert(steps, 0, hrana.SQL("VACUUM"))
+	}
+	if bookmark != "" {
+		steps = append(steps, hrana.SQL(createBookmarks), hrana.SQL(writeBookmark, h[i].name, bookmark))
+	}
+	err = run(file, append(steps, hrana.SQL("COMMIT")))
+	return err == nil, err
+}
+
+// CatchUp returns nil once a database that was just made has every released migration, has refused one, or is held.
+func (m *Migrator) CatchUp(ctx context.Context, database string) error {
+	if err := m.bringLevel(context.WithValue(ctx, arriving{}, true), database); err != nil {
+		return fmt.Errorf("%w: %q exists, but may lack a migration until 'flotilla migrate' exits 0: %v",
+			cluster.ErrUnknown, database, err)
+	}
+	return nil
+}
+
+// bringLevel is CatchUp for any database.
+func (m *Migrator) bringLevel(ctx context.Context, database string) error {
+	return persist(ctx, func() error {
+		c, err := m.readingFor(ctx, database)
+		if err != nil && m.noneKnown() { // a cell goes on without the root
+			return nil
+		}
+		if err != nil || len(c.released()) == 0 {
+			return err
+		}
+		if err := m.catchUps.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer m.catchUps.Release(1)
+		entry, err := within(ctx, func(ctx context.Context) (directory.Entry, error) { return m.find(ctx, database) })
+		if err == nil {
+			err = m.visitAll(ctx, c.released(), []directory.Entry{entry})
+		}
+		if errors.Is(err, cluster.ErrNotFound) || err == errStopped && c.holds(database) {
+			return nil
+		}
+		return err
+	})
+}

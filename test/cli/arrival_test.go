@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+func TestNoClientSeesADatabaseAheadOfItsMigrations(t *testing.T) {
+	t.Parallel()
+	n, dir := harness.Start(t, harness.Options{}).Nodes[0], t.TempDir()
+	o, file := operator{t, n}, filepath.Join(t.TempDir(), "old.db")
+	stock(t, file, `CREATE TABLE entries (amount, scan);
+		INSERT INTO entries SELECT 1, randomblob(3900) FROM generate_series(1, 6000)`) // more than stays in memory
+	write(t, dir, "1_entries.sql", "CREATE TABLE entries (amount, scan)")
+	o.want(0, line("db create old"))
+	o.want(0, line("migrate", dir))
+	o.want(0, line("migrate --hold old"))
+	write(t, dir, "2_slow.sql", "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 3e6) SELECT max(i) FROM n")
+	write(t, dir, "3_cents.sql", "UPDATE entries SET amount = amount * 100")
+	write(t, dir, "4_tidy.sql", "VACUUM")
+	o.want(3, line("migrate", dir))
+	for name, command := range map[string][]string{
+		"created":  line("db create created"),
+		"imported": line("db import --applied-through 1 imported", file),
+		"forked":   line("db fork old forked --migrate"),
+	} {
+		first := make(chan string, 1)
+		go func() {
+			for t.Context().Err() == nil {
+				rows, err := n.Exec(name, "SELECT count(*) FROM libsql_flotilla_migrations")
+				if err == nil {
+					first <- fmt.Sprint(rows[0][0][0])
+					return
+				}
+			}
+		}()
+		o.want(0, command)
+		if had := <-first; had != "4" {
+			t.Errorf("%s was served with %s of 4 migrations", name, had)
+		}
+	}
+	o.want(0, line("sql imported", "SELECT sum(amount) FROM entries"), "600000")
+}
+
+func TestADatabaseThatWasImportedFirstIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	o, dir := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}, t.TempDir()
+	file := filepath.Join(t.TempDir(), "old.db")
+	stock(t, file, "CREATE TABLE entries AS SELECT 1234 AS amount")
+	o.want(0, line("db import acme", file))
+	write(t, dir, "1_entries.sql", "CREATE TABLE IF NOT EXISTS entries (amount)")
+	write(t, dir, "2_cents.sql", "UPDATE entries SET amount = amount * 100")
+	o.want(3, line("migrate", dir), "left alone")
+	o.want(3, line("migrate --retry"), "left alone")
+	o.want(0, line("migrate --applied-through 2", dir))
+	o.want(0, line("sql acme", "SELECT amount || ' cents' FROM entries"), "1234 cents")
+
+	gap := filepath.Join(t.TempDir(), "gap.db")
+	o.want(0, line("db export acme", gap))
+	stock(t, gap, "DELETE FROM libsql_flotilla_migrations WHERE name = '1_entries'")
+	o.want(0, line("db import gap", gap), "the later 2_cents")
+}
