@@ -211,7 +211,7 @@ func writeExport(ctx context.Context, f disk.File, tempDir string, w io.Writer) 
 		return err
 	}
 	defer clean.Close()
-	summed, _, err := trailer.Append(io.NewSectionReader(clean, 0, clean.Size()), clean.Size())
+	summed, _, err := trailer.Append(io.NewSectionReader(clean, 0, clean.Size()), clean.Size(), true)
 	if err == nil {
 		_, err = io.Copy(w, summed)
 	}

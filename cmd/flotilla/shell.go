@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/peterh/liner"
+	"golang.org/x/term"
 
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -27,6 +28,9 @@ const shellHelp = `End a statement with a semicolon. A transaction left idle is 
 // userObjects leaves out SQLite's and Flotilla's own tables.
 const userObjects = `FROM sqlite_schema
 	WHERE tbl_name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB 'libsql_flotilla_*'`
+
+// minEditedWidth is what the editor needs beside the name of the database, in columns.
+const minEditedWidth = 16
 
 var errQuit = errors.New("quit")
 
@@ -52,6 +56,10 @@ func (s *session) interact(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(s.out, "Connected to %s. Type .help for help.\n", s.URL(s.name))
+	// At a narrow terminal the editor would change modes at each prompt, which loses part of a paste.
+	if width, _, err := term.GetSize(int(os.Stdout.Fd())); err != nil || width < len(s.name)+minEditedWidth {
+		os.Setenv("TERM", "dumb")
+	}
 	editor := liner.NewLiner()
 	defer editor.Close()
 	editor.SetCtrlCAborts(true)

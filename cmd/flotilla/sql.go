@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,31 +94,72 @@ func (r *remote) readAll(ctx context.Context, sql string, format rowFormat, para
 	if err != nil {
 		return err
 	}
-	var columns []string // of the first database that answered
-	var rows rowWriter
-	failed, err := fleetJob[hrana.Result]{
+	all := &fleetRows{format: format, out: r.out}
+	failed, err := fleetJob[*hrana.Result]{
 		label: "Reading", parallel: parallel, quiet: isTerminal(r.out),
-		work: func(ctx context.Context, name string) (hrana.Result, error) {
-			return r.Read(ctx, name, sql)
+		work: func(ctx context.Context, name string) (*hrana.Result, error) {
+			result, err := r.Read(ctx, name, sql)
+			if e, ok := errors.AsType[*hrana.Error](err); ok && e.Code == "RESPONSE_TOO_LARGE" {
+				return nil, nil // it is read again when it can be printed
+			}
+			return &result, err
 		},
-		collect: func(name string, result hrana.Result) error {
-			these := append([]string{"database"}, columnNames(result)...)
-			if rows == nil {
-				columns, rows = these, format(r.out, these)
-			} else if !slices.Equal(these, columns) {
-				return fmt.Errorf("its columns are %v, not %v", these[1:], columns[1:])
+		collect: func(name string, result *hrana.Result) (err error) {
+			all.database, all.mismatch = name, nil
+			if result == nil {
+				err = r.readLarge(ctx, name, sql, all)
+			} else {
+				all.Begin(result.Cols)
+				for i := 0; err == nil && i < len(result.Rows); i++ {
+					err = all.Row(result.Rows[i])
+				}
 			}
-			for _, row := range result.Rows {
-				rows.write(append([]hrana.Value{{Type: hrana.Text, Bytes: []byte(name)}}, row...))
-			}
-			return nil
+			return cmp.Or(all.mismatch, err)
 		},
 	}.run(ctx, r, names)
-	if rows != nil {
-		err = errors.Join(err, rows.flush())
+	if all.rows != nil {
+		err = errors.Join(err, all.rows.flush())
 	}
 	if err != nil {
 		return err
 	}
 	return someFailed(failed, len(names))
+}
+
+// readLarge is Read for a result of any size.
+func (r *remote) readLarge(ctx context.Context, name, sql string, rows client.Rows) error {
+	stream := r.Stream(name)
+	defer stream.Close(ctx)
+	_, err := stream.Execute(ctx, "BEGIN TRANSACTION READONLY")
+	if err == nil {
+		_, err = stream.Query(ctx, sql, rows)
+	}
+	return err
+}
+
+// fleetRows prints the rows of one database after another, each behind its name.
+type fleetRows struct {
+	format  rowFormat
+	out     io.Writer
+	columns []string // of the first database that answered
+	rows    rowWriter
+
+	database string
+	mismatch error // of its columns
+}
+
+func (f *fleetRows) Begin(cols []hrana.Col) {
+	these := append([]string{"database"}, columnNames(hrana.Result{Cols: cols})...)
+	if f.rows == nil {
+		f.columns, f.rows = these, f.format(f.out, these)
+	} else if !slices.Equal(these, f.columns) {
+		f.mismatch = fmt.Errorf("its columns are %v, not %v", these[1:], f.columns[1:])
+	}
+}
+
+func (f *fleetRows) Row(row []hrana.Value) error {
+	if f.mismatch == nil {
+		f.rows.write(append([]hrana.Value{{Type: hrana.Text, Bytes: []byte(f.database)}}, row...))
+	}
+	return f.mismatch
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
@@ -199,7 +200,7 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 		page := sqlite.EmptyDatabase()
 		file, size = io.NopCloser(bytes.NewReader(page)), int64(len(page))
 	}
-	summed, size, err := trailer.Append(file, size)
+	summed, size, err := trailer.Append(file, size, a.cluster.Allows(format.Third))
 	if err != nil {
 		fail(w, r, problemOf(fmt.Errorf("%w: %v", cluster.ErrNotApplied, err)))
 		return

@@ -50,7 +50,14 @@ func checkImport(f importFile, checkTime time.Duration) error {
 		return err
 	}
 	limit := cmp.Or(checkTime, DefaultImportCheckTime) + time.Duration(size)*importTimePerByte
-	if err = atLowPriority(func() error { return checkContent(f, f.Dir, limit, size < received) }); err == schema.ErrSlowCheck {
+	outcome := make(chan error)
+	go func() {
+		thread := lockThread()
+		defer thread.release()
+		thread.lowerIfBusy(writerNiceness)
+		outcome <- checkContent(f, f.Dir, limit, size < received)
+	}()
+	if err = <-outcome; err == schema.ErrSlowCheck {
 		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
 			"a node that is less busy or has a higher --import-check-time",
 			schema.ErrSlowCheck.Message, limit.Round(time.Second))}
@@ -71,6 +78,13 @@ func removeChecksum(f sqlite.File) (int64, error) {
 		return 0, &ImportError{err.Error() + "; import another copy, or take this one as it is " +
 			"after sqlite3 FILE VACUUM"}
 	} else if err != nil {
+		return 0, err
+	}
+	header := make([]byte, min(size, 100))
+	if _, err = f.ReadAt(header, 0); trailer.Unmark(header, 0) {
+		_, err = f.WriteAt(header, 0)
+	}
+	if err != nil && err != io.EOF {
 		return 0, err
 	}
 	return size, f.Truncate(size)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -12,32 +11,16 @@ import (
 
 // ReworkImport is EditImport for a tenant's SQL, whose transactions may be long and larger than memory. What they
 // add to the disk is first written to room. It rolls back what work leaves open. After an error the file is of no use.
-func ReworkImport(ctx context.Context, f *disk.Temp, room io.Writer, work func(*sqlite.Conn)) error {
-	file := spillingFile{importFile{f}, room}
-	limit := DefaultImportCheckTime + time.Duration(file.Size())*importTimePerByte
-	err := atLowPriority(func() (err error) {
-		defer sqlite.Contain(&err)
-		return asSystem(file, FileOptions(f.Dir), limit, func(conn *sqlite.Conn) error {
-			defer context.AfterFunc(ctx, conn.Interrupt)()
-			work(conn)
-			conn.Rollback()
-			conn.Leave() // which checks that other connections can load the schema
-			return ctx.Err()
-		})
+func ReworkImport(ctx context.Context, f *disk.Temp, room io.Writer, work func(*sqlite.Conn)) (err error) {
+	defer sqlite.Contain(&err)
+	err = asSystem(spillingFile{importFile{f}, room}, FileOptions(f.Dir), 0, func(conn *sqlite.Conn) error {
+		defer context.AfterFunc(ctx, conn.Interrupt)()
+		work(conn)
+		conn.Rollback()
+		conn.Leave() // which checks that other connections can load the schema
+		return nil
 	})
-	return cmp.Or(f.Err(), err)
-}
-
-// atLowPriority does some work on a thread that yields to tenants' calls.
-func atLowPriority(work func() error) error {
-	outcome := make(chan error)
-	go func() {
-		thread := lockThread()
-		defer thread.release()
-		thread.lowerIfBusy(writerNiceness)
-		outcome <- work()
-	}()
-	return <-outcome
+	return cmp.Or(f.Err(), ctx.Err(), err)
 }
 
 // A spillingFile is a sqlite.Spiller.

@@ -153,6 +153,9 @@ func (c *comparison) Write(p []byte) (int, error) {
 	if err != nil && err != io.EOF {
 		return 0, err
 	}
+	theirs = slices.Clone(theirs)
+	trailer.Unmark(theirs, c.offset)
+	trailer.Unmark(ours, c.offset)
 	if !bytes.Equal(ours[:n], theirs) {
 		return 0, errDiffers
 	}

@@ -119,7 +119,7 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, _ error
 	if ledger, err := m.ledger(ctx, db); err != nil || ledger != nil {
 		return false, systemsql.Harmless(err)
 	}
-	if tables, err := m.tables(ctx, db); err != nil || len(tables) == 0 {
+	if tables, err := m.firstColumn(ctx, db, listTables); err != nil || len(tables) == 0 {
 		return false, systemsql.Harmless(err)
 	}
 	_, err = m.exec(ctx, db, adopting(a.Applied)...)
@@ -127,10 +127,6 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, _ error
 		return false, fmt.Errorf("%w: %w", cluster.ErrRefused, r)
 	}
 	return err == nil, err
-}
-
-func (m *Migrator) tables(ctx context.Context, db directory.Entry) ([]string, error) {
-	return m.firstColumn(ctx, db, listTables)
 }
 
 func (m *Migrator) firstColumn(ctx context.Context, db directory.Entry, sql string) (texts []string, _ error) {
@@ -177,7 +173,7 @@ func (m *Migrator) supposedLedger(ctx context.Context, db directory.Entry, appli
 	if applied == nil {
 		return nil, m.checkUnclaimed(ctx, db)
 	}
-	tables, err := m.tables(ctx, db)
+	tables, err := m.firstColumn(ctx, db, listTables)
 	if len(tables) == 0 {
 		return nil, err
 	}

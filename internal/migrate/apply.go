@@ -292,7 +292,7 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 	var pending []script
 	for _, migration := range r.Migrations {
 		if had := ledger[migration.Name]; had == "" {
-			s, err := m.meaning(c, migration)
+			s, err := c.meaning(migration, m.cluster.Allows(format.Third))
 			if err != nil {
 				return outcome, err
 			}
@@ -321,10 +321,10 @@ func (m *Migrator) recentFor(ctx context.Context, database string) (*catalog, er
 }
 
 // meaning returns the script that the cluster has for a file, or would make of it now.
-func (m *Migrator) meaning(c *catalog, file Migration) (script, error) {
+func (c *catalog) meaning(file Migration, upgraded bool) (script, error) {
 	if i := c.index(file.Name); i >= 0 && c.history[i].is(file.checksum()) {
 		return c.history[i].script, c.history[i].check()
 	}
-	text, err := file.accept(m.cluster.Allows(format.Third))
+	text, err := file.accept(upgraded)
 	return stored(file.Name, text), err
 }

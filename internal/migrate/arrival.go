@@ -54,16 +54,20 @@ func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.
 	if err != nil {
 		return systemsql.Harmless(err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, visitPatience)
+	defer cancel()
 	var failure error
 	for more := true; more && err == nil; {
 		err = database.ReworkImport(ctx, f, room, func(file *sqlite.Conn) { more, failure = applyNext(file, h, bookmark) })
 	}
-	// CatchUp meets a refusal again, and has it listed.
-	if _, refused := failure.(refusal); refused || errors.As(failure, new(*sqlite.Error)) {
+	// CatchUp meets a refusal again, and has it listed. A shortage here may be none there.
+	e, bySQLite := failure.(*sqlite.Error)
+	if _, refused := failure.(refusal); refused || bySQLite && e.Code != sqlite.CodeNoMemory && e.Code != sqlite.CodeFull {
 		failure = nil
 	}
 	if err = cmp.Or(err, failure); err != nil {
-		return fmt.Errorf("%w: giving %q its migrations: %v", cluster.ErrNotApplied, name, err)
+		return fmt.Errorf("%w: giving %q its migrations: %v. To do without them for now, run 'flotilla migrate --hold %[2]s' first",
+			cluster.ErrNotApplied, name, err)
 	}
 	return nil
 }

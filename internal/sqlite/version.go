@@ -3,7 +3,11 @@ package sqlite
 // #include "bridge.h"
 import "C"
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
+)
 
 // A file's header names the version of SQLite that wrote it last, and SQLite never reads that. We put
 // a number there that no release has, since stock 3.55.0 can spoil an index that we would not: see
@@ -28,6 +32,7 @@ func writtenBy(source Source) uint32 {
 	if _, err := source.ReadAt(version[:], versionOffset); err != nil {
 		return 0
 	}
+	trailer.Unmark(version[:], versionOffset)
 	return binary.BigEndian.Uint32(version[:])
 }
 

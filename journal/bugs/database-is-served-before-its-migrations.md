@@ -12,6 +12,6 @@ The later attempt remains, for a migration that was released meanwhile. It is no
 
 **Test.** `cli.TestNoClientSeesADatabaseAheadOfItsMigrations`.
 
-**Cost.** With migrations, a new database is sent to its nodes as a file. They run at the node that takes the request, within an import's limits. A creation fails if that node can learn neither from the root nor from its shard what they are.
+**Cost.** With migrations, a new database is sent to its nodes as a file. They run at the node that takes the request, for up to 15 minutes. A creation fails if that node can learn neither from the root nor from its shard what they are.
 
 **Found by.** The tester of the operator's tools, and the reader of the project's own list of known bugs.

@@ -18,7 +18,7 @@ func TestNoClientSeesADatabaseAheadOfItsMigrations(t *testing.T) {
 	o.want(0, line("db create old"))
 	o.want(0, line("migrate", dir))
 	o.want(0, line("migrate --hold old"))
-	write(t, dir, "2_slow.sql", "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 3e6) SELECT max(i) FROM n")
+	write(t, dir, "2_slow.sql", "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 1e6) SELECT max(i) FROM n")
 	write(t, dir, "3_cents.sql", "UPDATE entries SET amount = amount * 100")
 	write(t, dir, "4_tidy.sql", "VACUUM")
 	o.want(3, line("migrate", dir))

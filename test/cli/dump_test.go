@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -223,4 +224,21 @@ func TestAnImportOfAFolderLeavesNothingOut(t *testing.T) {
 	o.want(0, line("migrate --release absent"))
 	o.want(0, line("db import", exported))
 	o.want(0, line("migrate"), "Held: absent")
+}
+
+func TestAnExportWithoutItsLastPageIsRefused(t *testing.T) {
+	t.Parallel()
+	o, file := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}, filepath.Join(t.TempDir(), "acme.db")
+	o.want(0, line("db create acme"))
+	o.want(0, line("sql acme", "CREATE TABLE t AS SELECT 1"))
+	o.want(0, line("db export acme", file))
+	info, err := os.Stat(file)
+	must(t, err)
+	must(t, os.Truncate(file, info.Size()-4096))
+	o.want(1, line("db import cut", file), "last page")
+	for name, command := range map[string]string{"saved": ".backup %s", "vacuumed": "VACUUM INTO '%s'"} {
+		copied := filepath.Join(t.TempDir(), "copy.db")
+		must(t, exec.Command("sqlite3", file, fmt.Sprintf(command, copied)).Run())
+		o.want(0, line("db import", name, copied))
+	}
 }

@@ -189,7 +189,8 @@ func TestEveryExportCarriesAChecksum(t *testing.T) {
 
 	// An export leaves out the room that a program has set aside at a file's end.
 	const page = 4096
-	write(t, dir, "padded", string(overHTTP[:len(overHTTP)-page])+string(make([]byte, 2*page)))
+	stock(t, filepath.Join(dir, "padded"), "CREATE TABLE t AS SELECT 1")
+	write(t, dir, "padded", string(read("padded"))+string(make([]byte, 2*page)))
 	o.want(0, line("db import padded", filepath.Join(dir, "padded")), "Imported")
 	o.want(0, line("db import padded", filepath.Join(dir, "padded")), "already holds")
 }

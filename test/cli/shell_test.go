@@ -19,11 +19,11 @@ type terminal struct {
 	master *os.File
 }
 
-func openShell(t *testing.T, url, database string) terminal {
+func openShell(t *testing.T, url, database string, columns uint16) terminal {
 	fd, err := unix.Open("/dev/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	must(t, err)
 	must(t, unix.IoctlSetPointerInt(fd, unix.TIOCSPTLCK, 0))
-	must(t, unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Row: 40, Col: 200}))
+	must(t, unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Row: 40, Col: columns}))
 	number, err := unix.IoctlGetInt(fd, unix.TIOCGPTN)
 	must(t, err)
 	slave, err := os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
@@ -101,7 +101,7 @@ func TestTheShellRunsWhatItWasGivenAndSaysWhatItDid(t *testing.T) {
 	o.pipe(insert("1")+"INSERT"+twice, 1, line("sql d"), "t.rowid Done: 1")
 	wantRows("1")
 
-	term := openShell(t, proxy.URL, "d")
+	term := openShell(t, proxy.URL, "d", 200)
 	term.paste("INSERT INTO t VALUES ('rent\tMay'), (100 -\t-5\r);\r", "2 rows changed")
 	wantRows("rent\tMay,105")
 	term.paste(insert("'M\xfcller'"), "not UTF-8")
@@ -109,4 +109,24 @@ func TestTheShellRunsWhatItWasGivenAndSaysWhatItDid(t *testing.T) {
 	term.paste("BEGIN TRANSACTION READONLY;\r"+insert("1"), "did not begin")
 	term.paste("ROLLBACK;\r"+insert("2"), "1 row changed")
 	wantRows("2")
+}
+
+func TestAShellWithoutAWidthRunsAllOfAPaste(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Options{}).Nodes[0]
+	must(t, n.Create("d", nil))
+	term := openShell(t, n.URL, "d", 0)
+	go io.WriteString(term.master, "CREATE TABLE t (v);\r"+strings.Repeat("INSERT INTO t VALUES (1);\r", 600)+
+		"SELECT count(*) || ' in all' FROM t;\r")
+	term.paste("", "600 in all")
+}
+
+func TestAReadOfAllDatabasesTakesALargeResult(t *testing.T) {
+	t.Parallel()
+	o := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
+	o.want(0, line("db create acme"))
+	const large = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 4000) SELECT hex(zeroblob(5000)) FROM n"
+	if rows := strings.Count(o.want(0, line("sql --all --format csv", large)), "acme,"); rows != 4000 {
+		t.Errorf("it printed %d rows", rows)
+	}
 }

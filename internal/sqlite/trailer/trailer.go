@@ -7,7 +7,7 @@
 //
 // So the checksum goes wherever the file does, and can be computed while the file is sent. SQLite
 // raises the change counter whenever it writes, which tells an edited file from a damaged one.
-// See journal/decisions/export-checksum.md.
+// A mark in the header says that the page follows: see journal/decisions/export-checksum.md.
 package trailer
 
 import (
@@ -16,6 +16,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 )
@@ -30,6 +31,23 @@ func Starts(page []byte) bool { return bytes.HasPrefix(page, []byte(magic)) }
 
 // ErrDamaged says that a file is neither as it was exported, nor was changed through SQLite.
 var ErrDamaged = errors.New("it is not as it was exported: its checksum differs")
+
+// ErrMissing says that a file ends where its header announces a trailer.
+var ErrMissing = fmt.Errorf("%w, or rather is missing with the file's last page", ErrDamaged)
+
+// The mark is the highest byte of the version of SQLite that wrote the file last. No SQLite reads that, and each
+// makes it zero with its first write.
+const markOffset, mark = 96, 0x40
+
+// Unmark takes the mark out of some bytes that are at an offset of a file, and reports whether they had it.
+func Unmark(p []byte, offset int64) bool {
+	at := markOffset - offset
+	marked := at >= 0 && at < int64(len(p)) && p[at] == mark
+	if marked {
+		p[at] = 0
+	}
+	return marked
+}
 
 // A header is the start of a SQLite file.
 type header [100]byte
@@ -72,7 +90,8 @@ func (h *header) trailer(sum hash.Hash) []byte {
 
 // Append returns the export of a database file, and its size. A file that SQLite would read to its
 // end, as one last written before version 3.7, stays as it is.
-func Append(file io.Reader, size int64) (io.Reader, int64, error) {
+// With announced, the header gets the mark.
+func Append(file io.Reader, size int64, announced bool) (io.Reader, int64, error) {
 	buffered := bufio.NewReader(file)
 	var h header
 	start, err := buffered.Peek(len(h))
@@ -81,6 +100,9 @@ func Append(file io.Reader, size int64) (io.Reader, int64, error) {
 	}
 	if copy(h[:], start); h.size() == 0 || h.size() > size {
 		return buffered, size, nil
+	}
+	if announced {
+		start[markOffset] = mark // in the buffer, from which it is then read
 	}
 	sum := sha256.New()
 	last := &lastPage{make: func() []byte { return h.trailer(sum) }}
@@ -172,6 +194,9 @@ func Check(file io.ReaderAt, size int64) (int64, error) {
 	h, page, err := read(file, size)
 	if err == nil {
 		err = h.checkEnd(file, size)
+	}
+	if page == nil && err == nil && h[markOffset] == mark && h.size() != 0 && size >= h.size() {
+		err = ErrMissing
 	}
 	if page == nil || err != nil {
 		return size, err

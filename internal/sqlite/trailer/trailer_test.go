@@ -31,7 +31,7 @@ func stock(t *testing.T, file []byte, sql string) (_ []byte, output string) {
 }
 
 func export(t *testing.T, file []byte) []byte {
-	r, size, err := Append(bytes.NewReader(file), int64(len(file)))
+	r, size, err := Append(bytes.NewReader(file), int64(len(file)), false)
 	exported := must(io.ReadAll(must(r, err)))
 	if int64(len(exported)) != size {
 		t.Fatalf("it has %d bytes, and was to have %d", len(exported), size)
@@ -112,7 +112,7 @@ func TestAFileFromElsewhereIsNotJudged(t *testing.T) {
 
 func TestAPartOfAFileGetsNoChecksum(t *testing.T) {
 	file, _ := stock(t, nil, books)
-	r, _, err := Append(bytes.NewReader(file[:5000]), int64(len(file)))
+	r, _, err := Append(bytes.NewReader(file[:5000]), int64(len(file)), false)
 	if _, err := io.ReadAll(must(r, err)); err == nil {
 		t.Error("it was exported")
 	}
