@@ -164,6 +164,7 @@ func (o order) settledBy(last receipt) (Rewound, bool) {
 		done = receipt{}.answer(o.Name)
 		done.Unchanged = "its last restore, if any, was not to before " + o.BeforeMigration
 	case o.Again:
+	case o.BeforeMigration != "" && last.Migration != o.BeforeMigration: // the last restore may itself have run it
 	case o.Undo && last.Undone:
 		done.Unchanged = "its last restore has been undone already; --again takes that back in its turn"
 	case !o.Undo && last.Bookmark == o.At:
