@@ -318,6 +318,7 @@ func (n *node) flipIn(some []byte) {
 	for _, name := range n.mem.Files() {
 		if at := bytes.Index(must(disk.ReadFile(n.mem, name)), some); at >= 0 && path.Dir(name) == "log" {
 			check(n.mem.FlipBit(name, 8*int64(at)))
+			check(n.mem.FlipBit(name, 8*int64(at)+1)) // a log would mend one
 		}
 	}
 }

@@ -273,7 +273,12 @@ func (n *node) flipBit(prefix string) bool {
 		data, _ := disk.ReadFile(quiet, name)
 		if at := w.rng.IntN(len(data) + 1); at < len(data) && (data[at] != 0 || try > 150) {
 			w.tracef("%s rots at %s:%d", n.name, name, at)
-			return n.disk.FlipBit(name, int64(8*at+w.rng.IntN(8))) == nil
+			bit := int64(8*at + w.rng.IntN(8))
+			// A log mends one bit by itself, so three in four take a neighbour along.
+			if bit%4 != 0 && strings.HasPrefix(name, "log/") && n.disk.FlipBit(name, bit-1) != nil {
+				return false
+			}
+			return n.disk.FlipBit(name, bit) == nil
 		}
 	}
 	return false
