@@ -72,13 +72,7 @@ func (x *executor) refuseInVain(r *hrana.Request) error {
 		return ErrBeginsInVain
 	}
 	for n, at := range x.vain.unused {
-		if at.request != x.at.request {
-			continue
-		}
-		inTxn := !x.conn.Autocommit()
-		if matters, err := x.conn.Matters(sqlite.Settings[n]); err != nil {
-			return x.settleAside(inTxn, err)
-		} else if matters {
+		if at.request == x.at.request {
 			return errSetsInVain(sqlite.Settings[n])
 		}
 	}

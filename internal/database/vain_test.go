@@ -36,7 +36,7 @@ func TestAPragmaThatWouldEndUnusedIsRefused(t *testing.T) {
 	}
 	h.expect("ok ok ok", "PRAGMA foreign_keys = ON", "PRAGMA query_only = OFF", closeStream)
 	h.client().expectFrom(Serverless, "ok 0", sequence(off+"; BEGIN"), "PRAGMA foreign_keys")
-	newFamily(t, "NO ACTION").expect("ok ok", off, closeStream)
+	newFake(t, Options{}).expect("SQLITE_MISUSE ok", off, closeStream) // its keys may be yet to come
 }
 
 func TestARebuildInSeveralCallsLosesNoWrite(t *testing.T) {
@@ -107,4 +107,16 @@ func TestAPragmaThatOneCallHasUsedIsNotMissedByTheNext(t *testing.T) {
 		broken = errors.New("the children are gone")
 	}
 	knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
+}
+
+func TestNoWriteJoinsAScriptWithoutItsCommit(t *testing.T) {
+	h := withTable(t, Options{})
+	c := h.client()
+	c.expectFrom(Serverless, "ok", sequence("BEGIN; DELETE FROM t"))
+	c.expectFrom(Serverless, "ok ok", insertTwo, closeStream)
+	var broken error
+	if c = h.client(); c.read(c.send(all)) == "1" {
+		broken = errors.New("both writes are gone")
+	}
+	knownbug.Expect(t, "compat-script-without-commit-swallows-later-writes", broken)
 }

@@ -67,15 +67,3 @@ func isTrue(argument string) bool {
 	n, err := strconv.ParseInt(digits, base, 32)
 	return err == nil && uint8(n) != 0 || slices.Contains([]string{"ON", "YES", "TRUE"}, sqltext.Upper(argument))
 }
-
-// Matters reports whether the schema has anything whose effect depends on the setting.
-func (c *Conn) Matters(s Setting) (bool, error) {
-	switch s.name {
-	case "foreign_keys":
-		return c.Schema().HasKeyWithAction()
-	case "recursive_triggers":
-		n, err := c.number("SELECT count(*) FROM sqlite_schema WHERE type = 'trigger'")
-		return n > 0, err
-	}
-	return true, nil
-}

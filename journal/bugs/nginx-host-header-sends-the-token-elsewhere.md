@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Also: haproxy-behind-tls-hands-out-http-urls.
+Also: haproxy-behind-tls-hands-out-http-urls, and nginx-for-websockets-sends-the-token-elsewhere, where only `Connection: upgrade` shows the proxy.
 
 **Found by** the tester of clients.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Also: go-refill-after-foreign-keys-off-empties-children, js-refill-after-foreign-keys-off-empties-children, native-refill-after-foreign-keys-off-empties-children.
+Also: go-refill-after-foreign-keys-off-empties-children, js-refill-after-foreign-keys-off-empties-children, native-refill-after-foreign-keys-off-empties-children, accepted-off-is-lost-once-a-key-exists.
 
 **Found by** the tester of known issues, and the tester of clients.
 
@@ -11,8 +11,9 @@ Also: go-refill-after-foreign-keys-off-empties-children, js-refill-after-foreign
 **Cause.** The database remembered the PRAGMA, and guessed from a later statement's shape whether it relied on that.
 
 **Fix.** The PRAGMA is refused if its stream may end and its call does not use it, and so are `query_only`, `recursive_triggers` and `legacy_alter_table`. The notes on stray PRAGMAs are gone.
+A first version took the PRAGMA while no foreign key had an action. The tester of that fix made the key afterwards, and lost the children.
 Outside a transaction, `DROP TABLE` fails if a `__new_` copy from an earlier call has other rows, as far as the columns that keep their name and type show.
 
 **Test.** `TestAPragmaThatWouldEndUnusedIsRefused`, `TestARebuildInSeveralCallsLosesNoWrite` and `drizzle-kit.test.js`.
 
-**Cost.** drizzle-kit needs `dialect: "turso"` to rebuild a table once any foreign key has an action. Such a drop reads both tables. A program that uses the PRAGMA in one call, and counts on it in the next, is not noticed.
+**Cost.** drizzle-kit needs `dialect: "turso"` to rebuild a table. Such a drop reads both tables. A program that uses the PRAGMA in one call, and counts on it in the next, is not noticed.

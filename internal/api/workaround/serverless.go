@@ -117,5 +117,7 @@ func showsProxy(r *http.Request) bool {
 			return true
 		}
 	}
-	return !r.ProtoAtLeast(1, 1) || r.Close || r.Header["Sec-Fetch-Mode"] != nil && r.Header["Connection"] == nil
+	connection := r.Header.Get("Connection")
+	return !r.ProtoAtLeast(1, 1) || r.Close ||
+		!strings.EqualFold(connection, "keep-alive") && (connection != "" || r.Header["Sec-Fetch-Mode"] != nil)
 }

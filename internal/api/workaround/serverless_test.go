@@ -20,6 +20,7 @@ func TestOriginIsKnownOrEmpty(t *testing.T) {
 		{Options{TLS: true}, "a.example:8080", nil, "https://a.example:8080"},
 		{Options{}, "[::1]:8080", nil, "http://[::1]:8080"},
 		{Options{}, "a.example", nil, ""},
+		{Options{}, "localhost", []string{"Connection", "upgrade"}, ""},
 		{Options{}, "localhost:8080", []string{"X-Forwarded-For", "::1"}, ""},
 		{Options{}, "localhost:8080", []string{"Sec-Fetch-Mode", "cors"}, ""},
 		{Options{}, "a.example", []string{proto, "https"}, "https://a.example"},

@@ -118,14 +118,3 @@ func (c DB) ReadsCopy(r Removal) (found bool, _ error) {
 	}
 	return found, err
 }
-
-// HasKeyWithAction reports whether any foreign key changes rows when its parent's do.
-func (c DB) HasKeyWithAction() (found bool, _ error) {
-	tables, err := c.tables()
-	for i := 0; err == nil && !found && i < len(tables); i++ {
-		var keys []foreignKey
-		keys, err = c.foreignKeysOf(tables[i])
-		found = slices.ContainsFunc(keys, func(k foreignKey) bool { return acts(k.onDelete) || acts(k.onUpdate) })
-	}
-	return found, err
-}
