@@ -271,7 +271,7 @@ func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, settings mu
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
-	if err := b.migrate(ctx, c, f, ""); err != nil {
+	if err := f.migrate(ctx, b.o.Migrations, c, ""); err != nil {
 		return err
 	}
 	if err := b.create(ctx, c.Name, f, settings, founded); err != nil {

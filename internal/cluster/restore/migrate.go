@@ -7,9 +7,9 @@ import (
 )
 
 // migrate gives a state the migrations that it lacks, if that was asked for, before any client can write to it.
-func (b *Backup) migrate(ctx context.Context, c Copy, f *scratch, bookmark string) error {
+func (f *scratch) migrate(ctx context.Context, m Migrations, c Copy, bookmark string) error {
 	if !c.Migrate {
 		return nil
 	}
-	return b.o.Migrations.Prepare(ctx, c.Name, func() (*disk.Temp, error) { return f.Temp, nil }, f.room, bookmark)
+	return m.Prepare(ctx, c.Name, func() (*disk.Temp, error) { return f.Temp, nil }, f.room, bookmark)
 }

@@ -130,7 +130,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 			done = b.foresee(ctx, o, at, next.Mark)
 			return nil
 		}
-		if err := b.migrate(ctx, o.Copy, f, next.Bookmark); err != nil {
+		if err := f.migrate(ctx, b.o.Migrations, o.Copy, next.Bookmark); err != nil {
 			return err
 		}
 		done, err = b.overwrite(ctx, o, f, last, next)
