@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -82,9 +83,13 @@ func TestOutcomesOfACall(t *testing.T) {
 	f.expect(f.do("POST /db/acme/v2/pipeline", nil, "Idempotency-Key", long), 400, "255 bytes")
 }
 
+// It has a connection of its own, since on a busy machine http.Transport may replace one.
 func TestConnectionFindsItsWayBackToTheFastPath(t *testing.T) {
 	f := start(t, Options{})
-	f.client.Transport = &http.Transport{MaxConnsPerHost: 1}
+	conn, err := net.Dial("tcp", f.addr)
+	check(t, err)
+	defer conn.Close()
+	f.client.Transport = oneConnection{conn, bufio.NewReader(conn)}
 	f.expect(f.do("GET /db/acme/v3", nil), 200, "")
 	for i := 1; i <= callsBeforeReconnect; i++ {
 		a := f.do("POST /db/acme/v3/pipeline", text(oneInsert))
@@ -92,6 +97,18 @@ func TestConnectionFindsItsWayBackToTheFastPath(t *testing.T) {
 			t.Fatalf("call %d: close is %v", i, a.Close)
 		}
 	}
+}
+
+type oneConnection struct {
+	out io.Writer
+	in  *bufio.Reader
+}
+
+func (c oneConnection) RoundTrip(r *http.Request) (*http.Response, error) {
+	if err := r.Write(c.out); err != nil {
+		return nil, err
+	}
+	return http.ReadResponse(c.in, r)
 }
 
 func TestBodyLimit(t *testing.T) {
