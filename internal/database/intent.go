@@ -35,10 +35,11 @@ type position struct{ request, step int }
 
 // nesting follows statements into and out of transactions.
 type nesting struct {
-	open      bool
-	savepoint string // that began it, unless BEGIN did
-	nested    int    // savepoints of the same name within that
+	open       bool
+	savepoints []string // of a transaction that the first of them began; at most maxNesting
 }
+
+const maxNesting = 256
 
 func (n *nesting) follow(verb sqlite.Verb, head []byte) {
 	switch verb {
@@ -48,18 +49,23 @@ func (n *nesting) follow(verb sqlite.Verb, head []byte) {
 		*n = nesting{}
 	case sqlite.Savepoint, sqlite.MayEnd:
 		action, name := sqlite.SavepointOf(string(head))
-		switch outermost := n.savepoint != "" && name == n.savepoint; {
-		case verb == sqlite.Savepoint && !n.open:
-			*n = nesting{open: true, savepoint: name}
-		case action == sqlite.NoSavepoint: // a COMMIT that names its transaction
-			*n = nesting{}
-		case !outermost:
+		at := len(n.savepoints) - 1
+		for at >= 0 && n.savepoints[at] != name {
+			at--
+		}
+		switch {
 		case action == sqlite.SetsSavepoint:
-			n.nested++
-		case action == sqlite.ReleasesSavepoint && n.nested > 0:
-			n.nested--
-		case action == sqlite.ReleasesSavepoint:
+			if !n.open || len(n.savepoints) > 0 && len(n.savepoints) < maxNesting {
+				n.open, n.savepoints = true, append(n.savepoints, name)
+			}
+		case action == sqlite.NoSavepoint, // a COMMIT that names its transaction
+			action == sqlite.ReleasesSavepoint && at == 0:
 			*n = nesting{}
+		case at < 0:
+		case action == sqlite.ReleasesSavepoint:
+			n.savepoints = n.savepoints[:at]
+		default:
+			n.savepoints = n.savepoints[:at+1]
 		}
 	}
 }

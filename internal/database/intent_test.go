@@ -29,6 +29,8 @@ func TestIntentFollowsTransactions(t *testing.T) {
 		{true, []string{"BEGIN", "SAVEPOINT a", "RELEASE a"}},
 		{false, []string{"SAVEPOINT a", "SAVEPOINT b", `RELEASE SAVEPOINT "A"`}},
 		{false, []string{sequence("BEGIN; SELECT 1; END; -- BEGIN")}},
+		{false, []string{"SAVEPOINT a", "SAVEPOINT b", "SAVEPOINT a", "RELEASE b", "RELEASE a"}},
+		{false, []string{"SAVEPOINT a", "SAVEPOINT b", "SAVEPOINT a", "ROLLBACK TO b", "RELEASE a"}},
 		{false, []string{"EXPLAIN BEGIN", storeBegin}},
 	} {
 		call := Call{Body: body("", c.requests...)}

@@ -24,11 +24,16 @@ func errSetsInVain(setting sqlite.Setting) error {
 			`use migrate() of @libsql/client; give drizzle-kit dialect "turso": see Upgrade steps in CHANGELOG.md`, setting)}
 }
 
-// lastMark ends the body of a Socket call after which its stream is closed.
-const lastMark = `,"last":true}`
+// One of these ends the body of a Socket call, and says whether its stream is closed after it.
+const lastMark, notLastMark = `,"last":true}`, `,"last":false}`
 
-// MarkLast says so of a body.
-func MarkLast(body []byte) []byte { return append(body[:len(body)-1], lastMark...) }
+// MarkLast adds it.
+func MarkLast(body []byte, last bool) []byte {
+	if last {
+		return append(body[:len(body)-1], lastMark...)
+	}
+	return append(body[:len(body)-1], notLastMark...)
+}
 
 // Lingers reports whether the call leaves its stream something that only a later call could use.
 func (i Intent) Lingers() bool { return i.Opens || i.unused != [len(i.unused)]position{} }
@@ -53,7 +58,10 @@ func (i *Intent) followSettings(verb sqlite.Verb, head []byte) {
 func (x *executor) foresee() Intent {
 	closes := x.pipeline.Closes() || x.call.marked(lastMark)
 	pooled := x.stream.client.closesUnseen(&x.pipeline)
-	if x.call.System || !closes && !pooled && !x.stream.client.dropsStreams() {
+	// A socket of release 0.1.0 does not say whether its stream goes on.
+	mayDrop := x.stream.client.dropsStreams() ||
+		x.call.OldNodes && x.stream.onSocket && x.pipeline.Baton == nil && !x.call.marked(notLastMark)
+	if x.call.System || !closes && !pooled && !mayDrop {
 		return Intent{}
 	}
 	i := x.stream.intent(&x.pipeline)
@@ -92,13 +100,13 @@ var errCounterLost = &sqlite.Error{Code: ErrBeginsInVain.Code,
 
 // checkEarlierCalls refuses and releases a statement that relies on what an earlier call did, if that no longer holds.
 func (x *executor) checkEarlierCalls(s *sqlite.Stmt, sql []byte) (err error) {
+	fresh := x.txn == nil && !x.changed
 	switch {
-	case x.changed || x.call.System:
-	case x.stream.client == Native && (x.txn == nil || !s.ReadOnly()) &&
-		(x.conn.LastInsertRowID() == 0 && s.Calls("LAST_INSERT_ROWID", sql) ||
-			x.txn == nil && s.TotalChanges() == 0 && s.Calls("CHANGES", sql)):
+	case x.call.System:
+	case x.stream.client == Native && (fresh && s.TotalChanges() == 0 && s.Calls("CHANGES", sql) ||
+		(fresh || !s.ReadOnly()) && x.conn.LastInsertRowID() == 0 && s.Calls("LAST_INSERT_ROWID", sql)):
 		err = errCounterLost
-	case x.conn.Autocommit() && !x.readOnly():
+	case !x.changed && x.conn.Autocommit() && !x.readOnly():
 		err = s.CheckCopy()
 	}
 	if x.changed = x.changed || err == nil && s.Verb() == sqlite.Change; err != nil {

@@ -19,7 +19,7 @@ func TestNoWriteIsAcknowledgedThatTheEndOfItsStreamRollsBack(t *testing.T) {
 	h := withTable(t, Options{})
 	h.expect("SQLITE_MISUSE ok", sequence(insertTwo+"; BEGIN; DELETE FROM t"), closeStream)
 	h.expect("ok 1 SQLITE_MISUSE SQLITE_ABORT ok", "BEGIN", all, insertTwo, insertTwo, closeStream)
-	h.client().check(h.submit(Call{Kind: Socket, Body: MarkLast(body("", sequence("BEGIN;"+insertTwo)))}), "SQLITE_MISUSE")
+	h.client().check(h.submit(Call{Kind: Socket, Body: MarkLast(body("", sequence("BEGIN;"+insertTwo)), true)}), "SQLITE_MISUSE")
 	h.expect("SQLITE_CONSTRAINT ok", sequence("BEGIN; INSERT INTO t VALUES (1); COMMIT"), closeStream)
 	h.expect("ok ok ok ok 1,2 ok", "BEGIN", insertTwo, "COMMIT", "BEGIN", all, closeStream)
 }
@@ -119,4 +119,16 @@ func TestNoWriteJoinsAScriptWithoutItsCommit(t *testing.T) {
 		broken = errors.New("both writes are gone")
 	}
 	knownbug.Expect(t, "compat-script-without-commit-swallows-later-writes", broken)
+}
+
+func TestTheSocketOfAnOldNodeMayBeClosingItsStream(t *testing.T) {
+	h := newFake(t, Options{OldNodes: func() bool { return true }})
+	off := body("", "PRAGMA foreign_keys = OFF")
+	h.client().check(h.submit(Call{Kind: Socket, Body: off}), "SQLITE_MISUSE")
+	h.client().check(h.submit(Call{Kind: Socket, Body: MarkLast(off, false)}), "ok")
+}
+
+func TestOnlyAnInsertGivesTheNativeClientARowid(t *testing.T) {
+	withTable(t, Options{}).client().expectFrom(Native, "ok SQLITE_MISUSE",
+		"UPDATE t SET a = 5", "INSERT INTO t VALUES (last_insert_rowid())")
 }

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Also: native-refused-rollback-lets-a-script-swallow-writes, native-repeated-commit-is-told-it-failed, native-last-insert-rowid-is-zero.
+Also: native-refused-rollback-lets-a-script-swallow-writes, native-repeated-commit-is-told-it-failed, native-last-insert-rowid-is-zero, native-rowid-is-zero-behind-an-update.
 
 **Found by** the tester of clients.
 

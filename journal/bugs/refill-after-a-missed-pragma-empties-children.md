@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Also: go-refill-after-foreign-keys-off-empties-children, js-refill-after-foreign-keys-off-empties-children, native-refill-after-foreign-keys-off-empties-children, accepted-off-is-lost-once-a-key-exists.
+Also: go-refill-after-foreign-keys-off-empties-children, js-refill-after-foreign-keys-off-empties-children, native-refill-after-foreign-keys-off-empties-children, accepted-off-is-lost-once-a-key-exists, off-through-an-old-node-empties-children.
 
 **Found by** the tester of known issues, and the tester of clients.
 

@@ -12,6 +12,7 @@ Also: go-pool-begin-over-http-commits-half.
 
 **Fix.** The request that begins such a transaction is refused, or its first write. Go may open a stream into a transaction only with the text of `db.Begin()`.
 Where `db.Exec` sends that text, [the next statement is refused](../decisions/client-transactions.md#gos-pool).
+That waits for `cluster upgrade`: beside older nodes, a first version refused sound statements (go-pool-is-refused-during-an-upgrade).
 
 **Test.** `TestNoWriteIsAcknowledgedThatTheEndOfItsStreamRollsBack` and `TestGoIsRefusedWhatItsPoolWouldDrop`.
 

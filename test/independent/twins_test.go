@@ -508,20 +508,23 @@ func wordOf(s statement) string {
 // cutShort loses the transaction that a script or a batch with an error was to end, or to leave open.
 func (db *stock) cutShort(r request, open bool) {
 	var ends, opens bool
-	var savepoints []string // of a transaction that the first of them began
+	var savepoints string // a letter each, of a transaction that the first of them began
 	for _, s := range r.steps {
 		word := wordOf(s)
-		name := strings.ToUpper(strings.Trim(s.sql[strings.LastIndex(s.sql, " ")+1:], `"`))
+		name := strings.ToUpper(strings.Trim(s.sql[strings.LastIndex(s.sql, " ")+1:], `"[]`))
+		at := strings.LastIndex(savepoints, name)
 		switch {
 		case s.condition == "not":
 		case word == "BEGIN" && !opens:
 			open, opens = true, true
-		case word == "SAVEPOINT" && (!open || len(savepoints) > 0 && savepoints[0] == name):
-			open, opens, savepoints = true, true, append(savepoints, name)
-		case word == "RELEASE" && len(savepoints) > 1 && savepoints[0] == name:
-			savepoints = savepoints[1:]
-		case word == "COMMIT", word == "ROLLBACK", word == "RELEASE" && slices.Contains(savepoints, name):
-			open, opens, ends, savepoints = false, false, true, nil
+		case word == "SAVEPOINT" && (!open || savepoints != ""):
+			open, opens, savepoints = true, true, savepoints+name
+		case word == "TO" && at >= 0:
+			savepoints = savepoints[:at+1]
+		case word == "RELEASE" && at > 0:
+			savepoints = savepoints[:at]
+		case word == "COMMIT", word == "ROLLBACK", word == "RELEASE" && at == 0:
+			open, opens, ends, savepoints = false, false, true, ""
 		}
 	}
 	switch {

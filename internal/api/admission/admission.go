@@ -147,9 +147,12 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 	g.router.Submit(x.Grant.Database, call, done)
 }
 
+// OldNodes reports whether the cluster may have nodes of release 0.1.0.
+func (g *Controller) OldNodes() bool { return !g.cluster.Allows(format.Third) }
+
 func (g *Controller) call(x *Exchange) database.Call {
 	return database.Call{
-		Kind: x.Kind, Body: x.Body, Key: x.Key, OldNodes: !g.cluster.Allows(format.Third),
+		Kind: x.Kind, Body: x.Body, Key: x.Key, OldNodes: g.OldNodes(),
 		ReadOnly: x.Grant.readOnly, Epoch: x.Grant.epoch, Token: x.Grant.token,
 	}
 }

@@ -187,8 +187,8 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 	body, requests := s.pipeline(jobs)
 	if jobs[0].Type == hrana.MsgOpenCursor { // which is alone, since its stream takes no other request
 		body = database.MarkCursor(body)
-	} else if s.closesAfter(jobs, body) {
-		body = database.MarkLast(body)
+	} else {
+		body = database.MarkLast(body, s.closesAfter(jobs, body))
 	}
 	response := s.do(body)
 	if response.Problem != nil {

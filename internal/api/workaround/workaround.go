@@ -75,7 +75,7 @@ func (t *Tracker) Do(v Visit) (admission.Response, database.Client) {
 		return t.o.Controller.Do(x), database.AnyClient
 	case client == database.Native:
 		return t.doNative(v), client
-	case client == database.GoDriver && followsGo(x.Body):
+	case client == database.GoDriver && followsGo(x.Body) && !t.o.Controller.OldNodes(): // which would leave its index odd
 		return t.doGo(x), client
 	case client == database.Serverless:
 		return t.doServerless(v), client
