@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // asSaved returns a file as other editors and checkouts would have it.
@@ -325,4 +327,20 @@ func TestARenamedFileDoesNotRunAgain(t *testing.T) {
 	if plan, err := l.Plan([]Migration{old, renamed}); len(plan) != 1 {
 		t.Error(err)
 	}
+}
+
+func TestAFileThatOnlyDropsWhatItMayHaveFoundIsRefused(t *testing.T) {
+	const create = "CREATE TABLE IF NOT EXISTS t (n); CREATE INDEX IF NOT EXISTS i ON t (n);\n"
+	if err := (Migration{"m", create + "-- Rückwärts\nDROP INDEX i; DROP TABLE t"}).Check(); err == nil {
+		t.Error("it was accepted")
+	}
+	must(0, Migration{"m", create + "INSERT INTO u SELECT * FROM t; DROP TABLE t"}.Check())
+}
+
+func TestAnUndoHalfWithoutAKnownWordIsRefused(t *testing.T) {
+	var broken error
+	if (Migration{"m", "INSERT INTO t VALUES (1);\n-- Rückwärts\nDELETE FROM t"}).Check() == nil {
+		broken = errors.New("it was accepted")
+	}
+	knownbug.Expect(t, "undo-half-without-a-known-word-runs", broken)
 }

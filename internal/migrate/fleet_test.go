@@ -386,3 +386,16 @@ func TestADatabaseThatRanOutOfTimeBesideOthersIsTriedAlone(t *testing.T) {
 		t.Errorf("%+v", s)
 	}
 }
+
+func TestAReleaseHasARestoredDatabaseLookedAtAgain(t *testing.T) {
+	f, ctx := startFleet(t), t.Context()
+	f.create("acme", table)
+	must(0, f.submit("1", insert))
+	f.work()
+	must(0, f.Hold(ctx, "acme", ""))
+	f.script("acme", "DELETE FROM libsql_flotilla_migrations") // as a restore whose leader dies before it tells the directory
+	must(0, f.Release(ctx, "acme", ""))
+	if f.work(); len(must(f.Applied(ctx, "acme"))) != 1 {
+		t.Error("it lacks the migration")
+	}
+}

@@ -74,6 +74,10 @@ func (m *Migrator) Hold(ctx context.Context, database, id string) error {
 
 // Release ends a hold, if there is one. An id, if given, must be that of the name's HoldState.
 func (m *Migrator) Release(ctx context.Context, database, id string) error {
+	// A restore may have taken migrations back, and have been interrupted before it could say so.
+	if err := m.forgetSchema(ctx, database); err != nil && !errors.Is(err, cluster.ErrNotFound) {
+		return systemsql.Harmless(err)
+	}
 	_, err := m.changeHold(ctx, database, id,
 		`DELETE FROM holds WHERE name = ?1 AND ?2 = `+holdVersion)
 	return err

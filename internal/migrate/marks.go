@@ -3,7 +3,9 @@ package migrate
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -104,4 +106,23 @@ func mayBeginUndo(comment string, first bool) bool {
 	default:
 		return len(words) <= 5 || at[0] == 0 || pointsOn.MatchString(text)
 	}
+}
+
+// checkNotUndone refuses a file that makes sure of a table and then drops it unused, as only an undo half would.
+func checkNotUndone(statements []statement) error {
+	unused := map[string]bool{}
+	for _, s := range statements {
+		switch words := sqlite.Outline(s.sql, math.MaxInt); {
+		case starts(words, "DROP", "TABLE") && unused[tableName(words[2:])]:
+			return fmt.Errorf("line %d looks like part of an undo half: it drops a table that the file has only "+
+				"created; remove that half, or else the CREATE TABLE", s.line)
+		case starts(words, "CREATE", "TABLE", "IF", "NOT") && !slices.Contains(words, "SELECT"):
+			unused[tableName(words[2:])] = true
+		case words[0] != "CREATE" || slices.Contains(words, "SELECT"):
+			for _, word := range words {
+				delete(unused, word)
+			}
+		}
+	}
+	return nil
 }

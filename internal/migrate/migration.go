@@ -165,6 +165,9 @@ func parse(s *script, m Migration) error {
 	if s.vacuums = len(statements) == 1 && isVacuum(statements[0].sql); s.vacuums {
 		return nil
 	}
+	if err := checkNotUndone(statements); err != nil {
+		return err
+	}
 	var open savepoints
 	actions := sqlite.RefuseActions
 	for _, next := range statements {

@@ -78,6 +78,13 @@ func (m *Migrator) Before(ctx context.Context, database, migration string) (stri
 
 // Restored has the directory forget how far a database has got, and then gives it any migrations that it lacks.
 func (m *Migrator) Restored(ctx context.Context, database string) error {
+	if err := m.forgetSchema(ctx, database); err != nil {
+		return err
+	}
+	return m.bringLevel(ctx, database)
+}
+
+func (m *Migrator) forgetSchema(ctx context.Context, database string) error {
 	for range 3 {
 		db, err := m.find(ctx, database)
 		if err != nil {
@@ -87,7 +94,7 @@ func (m *Migrator) Restored(ctx context.Context, database string) error {
 		m.cluster.Directory().NoteSchemas(ctx, []directory.Entry{db})
 		// Only the next note can stem from a visit before the restore.
 		if now, err := m.find(ctx, database); err == nil && (now.Noted > db.Noted+1 || now.Noted > db.Noted && now.Schema == db.Schema) {
-			return m.bringLevel(ctx, database)
+			return nil
 		}
 	}
 	return errors.New("the directory does not take the change")

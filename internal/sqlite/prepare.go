@@ -125,6 +125,9 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			s, _, err := c.prepare([]byte("BEGIN IMMEDIATE")) // never run, but described alike
 			if err == nil {
 				s.verb, s.alteration = define, a
+				if text := string(sql[:len(sql)-len(rest)]); schema.HasLateNames(text) {
+					s.lateNames = text
+				}
 			}
 			return s, rest, err
 		}

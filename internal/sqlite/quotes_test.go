@@ -26,6 +26,7 @@ func TestAQuotedNameThatIsNoColumnIsAnError(t *testing.T) {
 			`CREATE UNIQUE INDEX i ON t ("state")`, `CREATE INDEX i ON t (cents) WHERE "state" IS NULL`,
 			`CREATE VIEW v AS SELECT "state" FROM t`, `ALTER TABLE t ADD g AS ("state")`,
 			`CREATE TRIGGER g AFTER UPDATE OF status ON t BEGIN DELETE FROM t WHERE "state" != 'posted'; END`,
+			`ALTER TABLE t ALTER COLUMN cents TO cents CHECK ("state" > 0)`,
 			`CREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT "state"; END`,
 		} {
 			if err := c.Query(sql, nil, nil); err == nil || !strings.Contains(err.Error(), "no such column: state") {

@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** SQLite's default, which libSQL turns off.
 
 **Fix.** SQLite logs each such string as it compiles. The text is then compiled again with backticks, which fails only if the name was in the text itself. To turn SQLite's option off would also have broken stored views and triggers.
-A new view, trigger or column is tried in a savepoint, since SQLite looks its names up later. A new table or index may repeat a string of a stored one, or of the table that was dropped last, which is how Knex rebuilds. `ALTER COLUMN` is not checked.
+A new view, trigger or column is tried in a savepoint, since SQLite looks its names up later. A new table or index may repeat a string of a stored one, or of the table that was dropped last, which is how Knex rebuilds.
 
 **Test.** `sqlite.TestAQuotedNameThatIsNoColumnIsAnError`, `TestStoredDefinitionsKeepTheirQuotedStrings` and `migrate.TestAKeysActionRunsOrIsSkippedOnlyAsTheFileAsks`.
 

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestNoClientSeesADatabaseAheadOfItsMigrations(t *testing.T) {
@@ -62,4 +65,38 @@ func TestADatabaseThatWasImportedFirstIsLeftAlone(t *testing.T) {
 	o.want(0, line("db export acme", gap))
 	stock(t, gap, "DELETE FROM libsql_flotilla_migrations WHERE name = '1_entries'")
 	o.want(0, line("db import gap", gap), "the later 2_cents")
+}
+
+func TestAnImportIsStillLeftAloneAfterAnExport(t *testing.T) {
+	t.Parallel()
+	o, dir := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}, t.TempDir()
+	file, exported := filepath.Join(t.TempDir(), "old.db"), filepath.Join(t.TempDir(), "all")
+	stock(t, file, "CREATE TABLE entries AS SELECT 1234 AS amount")
+	o.want(0, line("db import acme", file))
+	o.want(0, line("db export --all", exported))
+	o.want(0, line("db import copy", filepath.Join(exported, "acme.db")))
+	write(t, dir, "1_cents.sql", "UPDATE entries SET amount = amount * 100")
+	o.want(3, line("migrate", dir), "left alone")
+	var broken error
+	if had := o.want(0, line("migrate --applied copy")); had != "" {
+		broken = fmt.Errorf("it has got %q", had)
+	}
+	knownbug.Expect(t, "copy-of-an-import-gets-every-migration", broken)
+}
+
+func TestWhatAnImportedSchemaKeeps(t *testing.T) {
+	t.Parallel()
+	n, file := harness.Start(t, harness.Options{}).Nodes[0], filepath.Join(t.TempDir(), "old.db")
+	o := operator{t, n}
+	stock(t, file, "CREATE TABLE t (doc CHECK (json_array(doc) ->> '$[0].cents' NOT NULL)); CREATE TABLE u AS SELECT 1 AS caf\xe9")
+	o.want(0, line("db import acme", file))
+	shows := func(sql, sign string) (broken error) {
+		if out := o.want(0, line("sql acme --format csv", sql)); strings.Contains(out, sign) {
+			broken = errors.New(out)
+		}
+		return broken
+	}
+	knownbug.Expect(t, "older-check-sees-a-subtype",
+		shows(`INSERT INTO t VALUES (json('{"cents":5}')); PRAGMA integrity_check`, "CHECK constraint failed"))
+	knownbug.Expect(t, "column-name-that-is-not-utf8-is-changed", shows("SELECT * FROM u", "caf\uFFFD"))
 }

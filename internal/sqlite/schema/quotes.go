@@ -60,6 +60,9 @@ func (c DB) TryDefinition(sql string) error {
 		return err
 	}
 	err = c.Atomically(func() error {
+		if a, _ := ParseAlteration([]byte(sql)); a != nil {
+			return cmp.Or(c.AlterColumn(a), errTried)
+		}
 		if err := c.runAll(sql); err != nil {
 			return err
 		}
