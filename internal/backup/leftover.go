@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -26,7 +27,7 @@ type spoolStore struct {
 }
 
 func (s spoolStore) Get(_ context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	f, err := s.on.FS.Open(path.Base(key), disk.Existing|disk.Scattered)
+	f, err := s.on.FS.Open(s.on.prefix+path.Base(key), disk.Existing|disk.Scattered)
 	if err != nil {
 		return nil, asRot(err)
 	}
@@ -64,8 +65,9 @@ func Reopen(ctx context.Context, at store.Location, secret *auth.Secret, on Spoo
 func (s *Spool) leftovers() (packs []*Pack, _ error) {
 	names, err := s.FS.List(".")
 	for _, name := range names {
-		p := parsePack(s.node, name)
-		if p == nil || s.archive.WrotePack(p) {
+		rest, ours := strings.CutPrefix(name, s.prefix)
+		p := parsePack(s.node, rest)
+		if !ours || p == nil || s.archive.WrotePack(p) {
 			continue
 		}
 		f, failed := s.FS.Open(name, disk.Existing)

@@ -32,9 +32,11 @@ type SpoolDisk struct {
 	Pacer Pacer
 	// Guard returns a writer that may refuse, for want of room.
 	Guard func(io.Writer) io.Writer
+
+	prefix string // begins the names of its packs
 }
 
-func (s SpoolDisk) path(p *Pack) string { return path.Base(p.Key()) }
+func (s SpoolDisk) path(p *Pack) string { return s.prefix + path.Base(p.Key()) }
 
 func (s SpoolDisk) open(p *Pack, mode disk.Mode, until time.Time) (pacedFile, error) {
 	f, err := s.FS.Open(s.path(p), mode|disk.Scattered)

@@ -23,6 +23,8 @@ type Committed struct {
 	// earlier leaders acknowledged, as far as it can tell without asking. Otherwise its Position is zero.
 	Current bool
 	commit.Position
+	// Applied is the last entry that it knows to be committed and has on its disk, whether or not it leads.
+	Applied uint64
 	// Overtaken is zero unless followers have committed entries that the leader's own disk, and so its file,
 	// still lacks. None of those was acknowledged before that time, which is by the clock of the tap.
 	Overtaken int64
@@ -31,7 +33,7 @@ type Committed struct {
 }
 
 func (g *group) committed() Committed {
-	c := Committed{Group: g.id, Config: g.config, Founded: g.founded}
+	c := Committed{Group: g.id, Config: g.config, Founded: g.founded, Applied: g.log.Applied()}
 	if g.lead == nil || g.state != running || !g.n.serving() || g.config.Deleted {
 		return c
 	}

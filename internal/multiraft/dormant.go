@@ -94,7 +94,7 @@ func (d *dormant) status(n *node) Status {
 // committed is what [group.committed] would return.
 func (d *dormant) committed(n *node) Committed {
 	base, end := d.base(), d.end()
-	c := Committed{Group: end.Group, Config: base.Config, Founded: d.founded}
+	c := Committed{Group: end.Group, Config: base.Config, Founded: d.founded, Applied: end.Index}
 	if c.Current = d.lead.leads && n.serving() && d.members(n, &base.Config).quorum((*member).reachable); c.Current {
 		c.Position = commit.Position{
 			Index: end.Index, Term: end.Term, Time: n.loop.Wall().UnixMicro(), File: base.Version, Changed: base.Changed,

@@ -153,7 +153,8 @@ func (v *simSaver) Replicas() (all []saver.Replica) {
 		if c, ok := e.Committed(v.s.db.id); ok {
 			all = append(all, saver.Replica{
 				Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
-				Retains: c.Retains, Overtaken: c.Overtaken,
+				Retains:   c.Retains,
+				Overtaken: c.Overtaken, Applied: c.Applied,
 			})
 		}
 		return nil

@@ -26,6 +26,9 @@ type database struct {
 	now     sighting  // the same
 	since   time.Time // when it was first seen in this term
 
+	// inherited is its index then. Changes up to there may be only in another node's packs.
+	inherited uint64
+
 	plan plan
 	// head is where the archive's chain ends, and ahead are the runs that were saved beyond a hole in it.
 	head  backup.Point
@@ -223,7 +226,7 @@ func (s *Saver) scan() {
 			if r.Current {
 				led[r.Group] = s.see(r, at, p.began)
 			}
-			p.tenant, p.retains = r.Name != "", r.Retains
+			p.tenant, p.retains, p.applied = r.Name != "", r.Retains, r.Applied
 			if r.Deleted && p.deleted.IsZero() {
 				p.deleted = cmp.Or(s.scannedAt, s.started)
 			}
@@ -239,6 +242,7 @@ type presence struct {
 	deleted time.Time // before it was seen to be Deleted, or zero
 
 	tenant, retains bool
+	applied         uint64
 }
 
 func (s *Saver) see(r Replica, at, began time.Time) *database {
@@ -253,7 +257,7 @@ func (s *Saver) see(r Replica, at, began time.Time) *database {
 		seen.Content = s.archive.Point(r.Position).Content
 	}
 	if d == nil || d.Term != r.Term {
-		d = &database{Replica: r, since: at, owed: seen.Point, fileSavedAt: began, documentSavedAt: began}
+		d = &database{Replica: r, since: at, inherited: r.Index, owed: seen.Point, fileSavedAt: began, documentSavedAt: began}
 		d.wantPlan()
 	}
 	d.Position, d.Revision, d.now = r.Position, r.Revision, seen

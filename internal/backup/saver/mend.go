@@ -89,7 +89,7 @@ func (s *Saver) saveChanges(ctx context.Context, d *database) error {
 }
 
 // MendFrom uploads some changes that continue a chain from the node's replica of a group, which need not
-// lead. It returns nil if the log has none.
+// lead. It returns nil if neither the log nor the reserve has any.
 func (s *Saver) MendFrom(ctx context.Context, group uint64, head backup.Point) (*backup.Object, error) {
 	s.mu.Lock()
 	may := s.mayWrite()
@@ -100,11 +100,10 @@ func (s *Saver) MendFrom(ctx context.Context, group uint64, head backup.Point) (
 	joins := func(run *commit.Run) bool {
 		return run.From.Index == head.Index || head.Lasts(s.archive.Point(run.From))
 	}
-	run, err := s.o.Source.ReadChanges(ctx, group, head.Index, mendBytes)
-	if err == nil && run.Size == 0 && joins(run) {
-		s.largeMend <- struct{}{}
-		defer func() { <-s.largeMend }()
-		run, err = s.o.Source.ReadChanges(ctx, group, head.Index, largeMendBytes)
+	run, done, err := s.readChanges(ctx, group, head.Index, joins)
+	defer done()
+	if err == nil && !joins(run) {
+		run, err = s.reserve.Read(ctx, backup.Database{Name: run.Name, Group: group}, head)
 	}
 	if err == nil && s.contradicts(run.From, head) {
 		return nil, s.declareConflict(fmt.Errorf("it has another state of group %016x at index %d than this cluster "+
@@ -122,4 +121,17 @@ func (s *Saver) contradicts(logged commit.Position, head backup.Point) bool {
 	otherFile := logged.File != (pages.Version{}) && s.archive.Point(logged).Content != head.Content
 	otherTerm := logged.Term != 0 && head.Changed == head.Index && logged.Term != head.Term
 	return logged.Index == head.Index && (otherFile || otherTerm)
+}
+
+// readChanges is [Source.ReadChanges] for one change at least, if there is any and its start is of use. The caller
+// must call done when it no longer needs the run.
+func (s *Saver) readChanges(ctx context.Context, group, after uint64, ofUse func(*commit.Run) bool) (
+	_ *commit.Run, done func(), _ error) {
+	run, err := s.o.Source.ReadChanges(ctx, group, after, mendBytes)
+	if err != nil || run.Size > 0 || !ofUse(run) {
+		return run, func() {}, err
+	}
+	s.largeMend <- struct{}{}
+	run, err = s.o.Source.ReadChanges(ctx, group, after, largeMendBytes)
+	return run, func() { <-s.largeMend }, err
 }

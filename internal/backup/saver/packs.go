@@ -95,12 +95,12 @@ func (s *Saver) syncWaiting() {
 }
 
 func (s *Saver) spoolRuns(runs []*commit.Run) (*backup.Pack, error) {
-	spare := s.o.Spare()
+	spare, reserved := s.o.Spare(), s.reserve.Size()
 	s.mu.Lock()
-	taken := s.spooled.bytes + s.leftover
-	s.spoolLimit = min(s.o.SpoolLimit, (spare+taken)/2)
-	full, conflict := taken >= s.spoolLimit || s.spooled.sections >= maxSections, s.conflict != nil
+	room := s.spoolRoom(spare + reserved)
+	full, conflict := room <= 0 || s.spooled.sections >= maxSections, s.conflict != nil
 	s.mu.Unlock()
+	s.reserve.Shrink(room)
 	switch {
 	case conflict:
 		return nil, nil
@@ -109,6 +109,13 @@ func (s *Saver) spoolRuns(runs []*commit.Run) (*backup.Pack, error) {
 		return nil, errors.New("it has no room, so changes are saved from the log while that has them")
 	}
 	return s.spool.Add(runs)
+}
+
+// spoolRoom returns how much more the node's own packs may take, given what the rest of the disk can spare. It needs s.mu.
+func (s *Saver) spoolRoom(spare int64) int64 {
+	taken := s.spooled.bytes + s.leftover
+	s.spoolLimit = min(s.o.SpoolLimit, (spare+taken)/2)
+	return s.spoolLimit - taken
 }
 
 func (s *Saver) measureLeftovers() {

@@ -8,7 +8,8 @@
 //  1. the store never delays a write, and while it is away does not hold the log;
 //  2. every acknowledged write is saved, counted in the lag, or inside a listed gap;
 //  3. a database that has not changed is not woken, and nothing is uploaded for it;
-//  4. while the store works, the replicas keep each change until it is saved ([commit.UntilReleased]).
+//  4. while the store works, the replicas keep each change until it is saved ([commit.UntilReleased]);
+//  5. while it is away, followers keep what is unsaved on their disks, as far as there is room (reserve.go).
 package saver
 
 import (
@@ -53,9 +54,10 @@ type Replica struct {
 	// Founded is multiraft.Committed.Founded, and Rescued says that its first file was another group's.
 	Founded *commit.Position
 	Rescued bool
-	// Retains and Overtaken are those of a multiraft.Committed.
+	// Retains, Overtaken and Applied are those of a multiraft.Committed.
 	Retains   bool
 	Overtaken int64
+	Applied   uint64
 }
 
 // A Snapshot is a pinned file.
@@ -124,6 +126,7 @@ type Saver struct {
 	// These are set once, before opened is closed.
 	archive  *backup.Archive
 	spool    *backup.Spool
+	reserve  *backup.Reserve
 	farPacks *backup.Packs // for the databases that may have come from another cell
 	opened   chan struct{}
 
@@ -211,6 +214,7 @@ func (s *Saver) Run(ctx context.Context) {
 	go s.tendRemains(ctx)
 	go s.sweepRest(ctx)
 	go s.releaseFollowers(ctx)
+	go s.keepReserve(ctx)
 	light, bases := &workerPool{next: (*database).nextLightJob}, &workerPool{next: (*database).nextBaseJob}
 	for range planners {
 		go s.work(ctx, light)
@@ -271,6 +275,7 @@ func (s *Saver) open(a *backup.Archive) {
 		s.o.Log.Warn("cannot keep the backup's key, so a restart while its store is away would leave a gap", "error", err)
 	}
 	s.measureLeftovers()
+	s.reserve = s.spool.Reserve()
 	s.packs = s.archive.Packs(s.o.Source.Near)
 	s.farPacks = s.archive.PacksFor(func(group uint64) bool {
 		s.mu.Lock()

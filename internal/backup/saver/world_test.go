@@ -274,7 +274,7 @@ func (n *nodeSource) Replicas() (replicas []Replica) {
 		return n.believes
 	}
 	for _, g := range n.groups {
-		r := Replica{Database: g.Database, Current: n.leads(g)}
+		r := Replica{Database: g.Database, Current: n.leads(g), Applied: g.at.Index}
 		if r.Current {
 			r.Position = g.at
 			r.Time = time.Now().UnixMicro()
@@ -284,9 +284,17 @@ func (n *nodeSource) Replicas() (replicas []Replica) {
 	return replicas
 }
 
-func (n *nodeSource) Retain(commit.Retention)                                       {}
-func (n *nodeSource) Release(map[uint64]uint64)                                     {}
-func (n *nodeSource) AskLeaders(context.Context, []uint64, func(map[uint64]uint64)) {}
+func (n *nodeSource) Retain(commit.Retention)   {}
+func (n *nodeSource) Release(map[uint64]uint64) {}
+
+func (n *nodeSource) AskLeaders(_ context.Context, groups []uint64, answer func(map[uint64]uint64)) {
+	unlock := n.lock()
+	nodes := slices.Clone(n.nodes)
+	unlock()
+	for _, other := range nodes {
+		answer(other.Releasable(groups))
+	}
+}
 
 func (n *nodeSource) Tap(b *commit.Buffer) {
 	defer n.lock()()

@@ -33,7 +33,7 @@ type source struct {
 
 	mu       sync.Mutex
 	settings map[uint64]multiraft.Settings // of the tenants that it led at the last look
-	sharers  map[string]bool               // the nodes of the groups for which it then retained changes
+	sharers  map[string]bool               // the nodes of the groups that it then had
 }
 
 func (s *source) Replicas() (replicas []saver.Replica) {
@@ -42,12 +42,11 @@ func (s *source) Replicas() (replicas []saver.Replica) {
 		r := saver.Replica{
 			Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
 			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0, Deleted: c.Config.Deleted,
-			Founded: c.Founded, Rescued: c.Config.Settings.Origin.Group != 0, Retains: c.Retains, Overtaken: c.Overtaken,
+			Founded: c.Founded, Rescued: c.Config.Settings.Origin.Group != 0, Retains: c.Retains,
+			Overtaken: c.Overtaken, Applied: c.Applied,
 		}
-		if c.Retains {
-			for _, m := range c.Config.Members {
-				sharers[m.Node] = true
-			}
+		for _, m := range c.Config.Members {
+			sharers[m.Node] = true
 		}
 		if c.Config.System() {
 			shard, isShard := shardOf(v.Topology, c.Group)

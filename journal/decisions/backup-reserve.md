@@ -1,0 +1,14 @@
+# A second holder for what the backup has not saved
+
+While the bucket is away, a change should outlive its leader.
+
+| Option | Why, or why not |
+|---|---|
+| Hold the Raft log | It is shared and small, and the bucket must never delay a write |
+| Followers spool ordinary packs | Every change would be uploaded three times. A leader takes another node's pack of its own term for a clone's, and 0.1.0 would declare a conflict. Changes read from a log also have coarser times than the leader's |
+| **Followers keep a reserve, and upload from it only when asked to mend** | No new object or message, so it needs no cluster version. 0.1.0 passes over the files, and leaves them on the disk |
+
+A follower that leads nothing busy has no upload to fail. So it asks the leaders how far they have saved, and probes the store when one is a round late.
+
+One guess was wrong: that a replica needs no reserve for what it had when the saver first saw it. A database can be created and written between two looks.
+Only what a node has at its start is left out now.
