@@ -258,6 +258,7 @@ func (v *simSaver) Ended(context.Context, backup.Database) (bool, error) { retur
 func (v *simSaver) Keep() time.Duration                                  { return time.Hour }
 func (v *simSaver) Drill(context.Context, func(disk.File) error) error   { return errors.ErrUnsupported }
 func (v *simSaver) Near(string) bool                                     { return true }
+func (v *simSaver) Standing(string) (up, removed bool)                   { return true, false }
 func (v *simSaver) Steward() bool                                        { return false }
 
 // restoreOrGap returns what the archive gives for an entry.

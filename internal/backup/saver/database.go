@@ -26,8 +26,8 @@ type database struct {
 	now     sighting  // the same
 	since   time.Time // when it was first seen in this term
 
-	// inherited is its index then. Changes up to there may be only in another node's packs.
-	inherited uint64
+	// inherited is its state then. Changes up to there may be only in another node's packs.
+	inherited backup.Point
 
 	plan plan
 	// head is where the archive's chain ends, and ahead are the runs that were saved beyond a hole in it.
@@ -150,7 +150,7 @@ func (d *database) extend(logs ...backup.Object) {
 			d.unlisted = true // in case one is under way
 		}
 		d.head = d.ahead[i].To
-		d.savedUpTo(time.UnixMicro(d.head.Time))
+		d.creditHead()
 	}
 	d.ahead = slices.DeleteFunc(d.ahead, func(o backup.Object) bool { return o.To.Index <= d.head.Index })
 	d.credit(d.now)
@@ -166,8 +166,15 @@ func (d *database) credit(seen sighting) {
 	}
 }
 
+// creditHead goes by the stamp of the last saved change. Another leader's clock says nothing of this one's writes.
+func (d *database) creditHead() {
+	if stamped := time.UnixMicro(d.head.Time); d.head.Term == d.Term || stamped.Before(d.since) {
+		d.savedUpTo(stamped)
+	}
+}
+
 func (d *database) savedUpTo(t time.Time) {
-	if now := time.Now(); t.After(now) { // by another leader's clock
+	if now := time.Now(); t.After(now) { // the clock has been set back
 		t = now
 	}
 	if t.After(d.fileSavedAt) {
@@ -257,7 +264,7 @@ func (s *Saver) see(r Replica, at, began time.Time) *database {
 		seen.Content = s.archive.Point(r.Position).Content
 	}
 	if d == nil || d.Term != r.Term {
-		d = &database{Replica: r, since: at, inherited: r.Index, owed: seen.Point, fileSavedAt: began, documentSavedAt: began}
+		d = &database{Replica: r, since: at, inherited: seen.Point, owed: seen.Point, fileSavedAt: began, documentSavedAt: began}
 		d.wantPlan()
 	}
 	d.Position, d.Revision, d.now = r.Position, r.Revision, seen

@@ -34,14 +34,14 @@ func (d *database) drillDue() bool {
 }
 
 // drill restores the end of a database's last chain from the archive alone, and has the result checked.
-func (s *Saver) drill(ctx context.Context, d *database, h *backup.History, since time.Time) error {
+func (s *Saver) drill(ctx context.Context, d *database, h *backup.History, packs *backup.Packs, since time.Time) error {
 	chain := h.LastChain()
 	if chain == nil {
 		return nil
 	}
 	at := backup.At{Bookmark: backup.Bookmark{Group: h.Group, Index: chain.End().Index}}
 	failure := s.o.Source.Drill(ctx, func(f disk.File) error {
-		_, err := s.nearPacks().Restore(ctx, h.Database, at, since, f)
+		_, err := packs.Restore(ctx, h.Database, at, since, f)
 		return err
 	})
 	if failure != nil && !errors.Is(failure, ErrUnsound) && !errors.Is(failure, backup.ErrNotRestorable) {

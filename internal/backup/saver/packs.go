@@ -300,12 +300,17 @@ func (s *Saver) regroup(ctx context.Context, view *backup.PackView) error {
 	return nil
 }
 
-// regroupAbandoned regroups the first packs of one run whose process has gone. A node knows that of its
-// own earlier runs, and so need not keep an erasure waiting for those.
+// regroupAbandoned regroups the first packs of one run whose process has gone. That is certain of the node's
+// own earlier runs and of a removed node's, so no erasure need wait for those. A node that is up sees to its own,
+// whatever the steward's clock makes of their age.
 func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView, erased map[uint64]bool) error {
 	last, urgent := map[string]int64{}, map[string]bool{}
+	ours, steward := map[string]bool{}, s.o.Source.Steward()
 	for _, p := range view.Packs {
-		last[p.Run], urgent[p.Run] = p.Time, urgent[p.Run] || p.Node == s.o.Node && p.Holds(erased)
+		up, removed := s.o.Source.Standing(p.Node)
+		own := p.Node == s.o.Node
+		last[p.Run], urgent[p.Run] = p.Time, urgent[p.Run] || (own || removed) && p.Holds(erased)
+		ours[p.Node] = own || steward && !up
 	}
 	var adopted []*backup.Pack
 	defer func() {
@@ -315,14 +320,11 @@ func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView, era
 	}()
 	room := min(regroupBytes, s.o.SpoolLimit/2)
 	for _, p := range view.Packs {
-		if s.archive.WrotePack(p) || !urgent[p.Run] && time.Since(time.UnixMicro(last[p.Run])) < abandonedAfter {
+		if !ours[p.Node] || s.archive.WrotePack(p) || !urgent[p.Run] && time.Since(time.UnixMicro(last[p.Run])) < abandonedAfter {
 			continue
 		}
 		if room <= 0 || len(adopted) > 0 && adopted[0].Run != p.Run {
 			break
-		}
-		if len(adopted) == 0 && !urgent[p.Run] && !s.o.Source.Steward() {
-			continue
 		}
 		p, err := s.spool.Adopt(ctx, p)
 		if errors.Is(err, store.ErrNotFound) { // another steward is at it

@@ -65,7 +65,7 @@ func (f *follower) round(ctx context.Context) {
 		if d != nil && trusting {
 			f.safe[group] = max(f.safe[group], d.releasable())
 		}
-		if d != nil && f.safe[group] >= d.inherited {
+		if d != nil && f.safe[group] >= d.inherited.Index {
 			f.safe[group] = d.now.Index // its own spool has those
 		} else if p.tenant {
 			f.applied[group] = p.applied

@@ -100,6 +100,8 @@ type Source interface {
 
 	// Near reports whether another node usually shares databases with this one.
 	Near(node string) bool
+	// Standing says whether another node is up, or has been removed from the cluster.
+	Standing(node string) (up, removed bool)
 	// Steward reports whether this node should regroup the packs that those have left behind.
 	Steward() bool
 }

@@ -103,7 +103,17 @@ func (s *Saver) noteDamage(ctx context.Context, d *database, o backup.Object, ca
 
 // verify reads a database's last chain and document, and returns their size. A drill alone would go round damage.
 func (s *Saver) verify(ctx context.Context, d *database, since time.Time, drill bool) (size int64, _ error) {
-	h, err := s.nearPacks().History(ctx, d.Database, since)
+	s.mu.Lock()
+	packs, head := s.packs, d.head
+	s.mu.Unlock()
+	h, err := packs.History(ctx, d.Database, since)
+	if err == nil && h.Partial && !reaches(h, head) { // the view is old, or the database has come from another cell
+		since = time.Now()
+		if h, err = packs.History(ctx, d.Database, since); err == nil && !reaches(h, head) {
+			packs = s.farPacks
+			h, err = packs.History(ctx, d.Database, since)
+		}
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -131,7 +141,7 @@ func (s *Saver) verify(ctx context.Context, d *database, since time.Time, drill 
 		}
 	}
 	if drill {
-		err = s.drill(ctx, d, h, since)
+		err = s.drill(ctx, d, h, packs, since)
 	}
 	return size, err
 }

@@ -40,7 +40,7 @@ func (s *Saver) Save(ctx context.Context, group uint64, upTo time.Time) (saved S
 		if whole || saved.Time.After(asked) { // nothing later has been confirmed
 			saved.Time = asked
 		}
-		saved.Enough = !saved.Time.Before(upTo) && (whole || !upTo.IsZero() && d.base != noBase)
+		saved.Enough = !saved.Time.Before(upTo) && (whole || !upTo.IsZero() && d.has(d.inherited))
 		if !saved.Enough && !hurried {
 			s.packNow.ring()
 			hurried = true

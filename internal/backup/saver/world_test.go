@@ -30,16 +30,17 @@ type world struct {
 	dir     string
 	archive *backup.Archive
 
-	mu      sync.Mutex
-	groups  []*group
-	nodes   []*node
-	pins    int
-	keep    time.Duration
-	unsound bool  // every drill finds that
-	ended   bool  // the directory has no database
-	spare   int64 // on each disk
-	cells   bool  // each node is a cell of its own
-	stuck   bool  // no file or log can be read
+	mu              sync.Mutex
+	groups          []*group
+	nodes           []*node
+	pins            int
+	keep            time.Duration
+	unsound         bool   // every drill finds that
+	ended           bool   // the directory has no database
+	spare           int64  // on each disk
+	cells           bool   // each node is a cell of its own
+	seenUp, removed string // a node each; the others seem down
+	stuck           bool   // no file or log can be read
 }
 
 // A group is one database, which every node has.
@@ -373,6 +374,11 @@ func (n *nodeSource) Drill(_ context.Context, fill func(disk.File) error) error 
 func (n *nodeSource) Ended(context.Context, backup.Database) (bool, error) {
 	defer n.lock()()
 	return n.ended, nil
+}
+
+func (n *nodeSource) Standing(node string) (up, removed bool) {
+	defer n.lock()()
+	return node == n.seenUp, node == n.removed
 }
 
 func (n *nodeSource) Conflict(error) {}

@@ -242,6 +242,11 @@ func (s *source) Near(node string) bool {
 	return n == nil || n.State == topology.Removed || n.Cell == v.Self.Cell
 }
 
+func (s *source) Standing(node string) (up, removed bool) {
+	n := s.View().Node(node)
+	return n != nil && n.State != topology.Removed && !s.Down(node), n != nil && n.State == topology.Removed
+}
+
 func (s *source) Steward() bool {
 	_, ok := s.Members.Steward()
 	return ok
