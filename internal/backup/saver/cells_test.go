@@ -47,7 +47,7 @@ func TestAnErasureDoesNotWaitForARemovedNode(t *testing.T) {
 		w.writeForGood(w.groups[1])
 		w.nodes[1].stop()
 		w.set(func() { w.removed = "n1" })
-		_, err := w.archive.Erase(t.Context(), "db1", new(backup.PackView), func(context.Context, backup.Database) (bool, error) {
+		_, err := w.archive.Catalog().MarkErased(t.Context(), "db1", nil, new(backup.PackView), func(context.Context, backup.Database) (bool, error) {
 			return true, nil
 		})
 		must(t, err)

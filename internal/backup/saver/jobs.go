@@ -81,7 +81,7 @@ func (s *Saver) nearPacks() *backup.Packs {
 
 // plan finds what the archive has of a database, and whether it has lost any of it.
 func (s *Saver) plan(ctx context.Context, d *database, was database) error {
-	whole := func(h *backup.History) bool { return reaches(h, was.plan.known) }
+	whole := func(h *backup.History) bool { return was.plan.known.Index == 0 || reaches(h, was.plan.known) }
 	h, err := s.nearPacks().History(ctx, was.Database, was.plan.wantedAt)
 	if err == nil && h.Partial && (was.plan.lastResort || !whole(h) || len(h.Ranges()) > 1) {
 		h, err = s.farPacks.History(ctx, was.Database, was.plan.wantedAt)
@@ -119,12 +119,6 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 		d.expired = len(expired) > 0 && time.Since(d.sweptAt) > min(day, keep)
 	})
 	return nil
-}
-
-// reaches reports whether a history's last chain has all up to a point, which may be zero.
-func reaches(h *backup.History, p backup.Point) bool {
-	chain := h.LastChain()
-	return p.Index == 0 || chain != nil && chain.End().Reaches(p)
 }
 
 // stillLeads reports whether every scan has found a database led since its first.

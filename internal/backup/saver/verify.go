@@ -107,7 +107,7 @@ func (s *Saver) verify(ctx context.Context, d *database, since time.Time, drill 
 	packs, head := s.packs, d.head
 	s.mu.Unlock()
 	h, err := packs.History(ctx, d.Database, since)
-	if err == nil && h.Partial && !reaches(h, head) { // the view is old, or the database has come from another cell
+	if err == nil && h.Partial && head.Index > 0 && !reaches(h, head) { // the view is old, or the database has come from another cell
 		since = time.Now()
 		if h, err = packs.History(ctx, d.Database, since); err == nil && !reaches(h, head) {
 			packs = s.farPacks
