@@ -172,11 +172,7 @@ func findArchive(ctx context.Context, url, secretFile string) (_ *backup.Archive
 func exportState(ctx context.Context, a *backup.Archive, name string, at backup.At, dir string, w io.Writer) (
 	mark backup.Mark, err error) {
 	packs, began := a.Packs(nil), time.Now()
-	view, err := packs.View(ctx, time.Time{})
-	if err != nil {
-		return mark, err
-	}
-	lives, err := a.Catalog().Lives(ctx, name, view)
+	lives, err := packs.SettledLives(ctx, name, at)
 	if err != nil {
 		return mark, err
 	}

@@ -52,9 +52,9 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 	if err := a.checkDeadline(r); err != nil {
 		return 0, nil, err
 	}
-	o := cluster.RescueOutcome{Name: db.Name}
-	if o.Node, err = a.cluster.Rescue(r.Context(), db, q.Node, q.Lost, q.options()...); err == nil {
-		o.Warning = a.cluster.Unfenced(r.Context(), q.Lost)
+	o, err := a.cluster.Rescue(r.Context(), db, q.Node, q.Lost, q.options()...)
+	if o.Name = db.Name; err == nil {
+		o.Warning = strings.TrimSpace(a.cluster.Unfenced(r.Context(), q.Lost) + " " + o.Warning)
 	}
 	return http.StatusOK, o, err
 }

@@ -5,6 +5,7 @@
 //	ARCHIVE/key-N                     that key, sealed under the cluster's secret
 //	ARCHIVE/packs/NODE/RUN-SEQ-TIME   a few seconds of the changes to all databases that a node leads
 //	ARCHIVE/footers/NODE/RUN-SEQ-TIME that pack's marker, which shows if it is lost (marker.go)
+//	ARCHIVE/witnesses/NODE/...        a later copy of it, for the first and last packs of a run
 //	ARCHIVE/db/HMAC(NAME)/GROUP/      a database's bases, its changes once regrouped, its settings and its end
 //	ARCHIVE/lists/GROUP/              what one of the cluster's own databases says: names, migrations
 //	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended

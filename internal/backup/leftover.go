@@ -41,11 +41,17 @@ func (s spoolStore) Get(_ context.Context, key string, offset, length int64) (io
 	}{pacedFile{f, s.on.Pacer, s.until}.reader(offset, length), f}, nil
 }
 
-// KeepKey leaves the archive's key in the spool, sealed as in the store, for [Reopen].
-func (s *Spool) KeepKey(secret *auth.Secret) error {
-	text, _ := json.Marshal(keyDocument{Key: s.archive.key, Started: s.archive.Started})
+// SealedKey returns the archive's key, sealed as in the store.
+func (a *Archive) SealedKey(secret *auth.Secret) []byte {
+	text, _ := json.Marshal(keyDocument{Key: a.key, Started: a.Started})
+	sealed, _ := io.ReadAll(outerKey(secret).seal(keyName, bytes.NewReader(text), int64(len(text)))) // all is in memory
+	return sealed
+}
+
+// KeepKey leaves an [Archive.SealedKey] in the spool, for [Reopen].
+func (s SpoolDisk) KeepKey(sealed []byte) error {
 	return disk.Publish(s.FS, keyName, keyName+".tmp", func(f disk.File) error {
-		_, err := io.Copy(io.NewOffsetWriter(f, 0), outerKey(secret).seal(keyName, bytes.NewReader(text), int64(len(text))))
+		_, err := f.WriteAt(sealed, 0)
 		return err
 	})
 }

@@ -21,10 +21,14 @@ import (
 // A pack's marker is a copy of its footer. A document's is a copy of the document, since tokens depend on those. Any
 // other says all in its name. Builds that know no markers pass them over, and so may leave some behind when they
 // regroup or sweep. That is why a missing base or log counts only if the history does not reach as far without it.
+//
+// A pack and its marker are written within a moment, and a store may lose both. That leaves a hole in the numbers, but
+// not at either end of a run. So the packs there get a witness: a second marker, some seconds later and in another place.
 
 const (
 	markerPrefix = "marker-"
 	footers      = "footers/"
+	witnesses    = "witnesses/"
 	// orphansLast is how long the marker of a missing pack is kept. Leaders have mended its loss long before.
 	orphansLast = 24 * time.Hour
 )
@@ -121,49 +125,89 @@ func (a *Archive) Mark(ctx context.Context, h *History) error {
 	return nil
 }
 
-func (p *Pack) markerKey() string { return footers + p.Node + "/" + path.Base(p.Key()) }
+func (p *Pack) keyUnder(prefix string) string { return prefix + p.Node + "/" + path.Base(p.Key()) }
+
+func (p *Pack) markerKey() string { return p.keyUnder(footers) }
+
+// markers returns the keys of all that may tell of it.
+func (p *Pack) markers() []string {
+	if p.witnessed {
+		return []string{p.keyUnder(witnesses), p.markerKey()}
+	}
+	return []string{p.markerKey()}
+}
 
 // MarkPack follows the upload of a pack, which must have all its sections.
 func (a *Archive) MarkPack(ctx context.Context, p *Pack) error {
+	return putFooter(ctx, a, p, p.markerKey())
+}
+
+// Witness gives an uploaded pack a second marker. It must not run beside that pack's regrouping.
+func (s *Spool) Witness(ctx context.Context, p *Pack) error {
+	p.witnessed = true // even a failure may have left one
+	return putFooter(ctx, s.archive, p, p.keyUnder(witnesses))
+}
+
+func putFooter(ctx context.Context, a *Archive, p *Pack, key string) error {
 	var marker bytes.Buffer
-	if err := a.writeFooter(&marker, p.markerKey(), p.sections); err != nil {
+	if err := a.writeFooter(&marker, key, p.sections); err != nil {
 		return err
 	}
-	return a.store.Put(ctx, p.markerKey(), &marker)
+	return a.store.Put(ctx, key, &marker)
 }
 
 // missingPacks compares the listing of a node's packs with their markers, and returns those that only a marker tells of.
 func (a *Archive) missingPacks(ctx context.Context, node string, listed []*Pack) (missing []*Pack, _ error) {
-	items, err := a.store.List(ctx, footers+node+"/")
-	if err != nil {
-		return nil, err
-	}
 	byName := make(map[string]*Pack, len(listed))
 	for _, p := range listed {
 		byName[path.Base(p.Key())] = p
 	}
-	for _, item := range items {
-		if p := byName[item.Name]; p != nil {
-			p.Marked, p.markerSize = true, item.Size
-		} else if p = parsePack(node, item.Name); p != nil {
-			gone, err := a.vanished(ctx, p.Key(), p.markerKey())
-			if gone {
-				p.sections, err = a.readFooter(ctx, p.markerKey(), item.Size)
-				missing = append(missing, p)
+	for _, prefix := range []string{footers, witnesses} {
+		items, err := a.store.List(ctx, prefix+node+"/")
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range items {
+			p := byName[item.Name]
+			if p == nil {
+				if p, err = missingPack(ctx, a, prefix, node, item); err != nil {
+					return nil, err
+				} else if p == nil {
+					continue
+				}
+				missing, byName[item.Name] = append(missing, p), p
 			}
-			if errors.Is(err, ErrDamaged) && !errors.Is(err, store.ErrNotFound) {
-				p.Damage = err
-			} else if err != nil && !errors.Is(err, ErrDamaged) {
-				return nil, err
+			if prefix == witnesses {
+				p.witnessed = true
+			} else {
+				p.Marked, p.markerSize = true, item.Size
 			}
 		}
 	}
 	return missing, nil
 }
 
+// missingPack returns the one that a marker tells of, or nil unless that is lost.
+func missingPack(ctx context.Context, a *Archive, prefix, node string, marker store.Item) (*Pack, error) {
+	p := parsePack(node, marker.Name)
+	if p == nil {
+		return nil, nil
+	}
+	gone, err := a.vanished(ctx, p.Key(), p.keyUnder(prefix))
+	if !gone {
+		return nil, err
+	}
+	if p.sections, err = a.readFooter(ctx, p.keyUnder(prefix), marker.Size); !errors.Is(err, ErrDamaged) {
+		return p, err
+	} else if !errors.Is(err, store.ErrNotFound) {
+		p.Damage = err
+	}
+	return p, nil
+}
+
 // packNodes returns the nodes that have packs, or markers of packs.
 func (a *Archive) packNodes(ctx context.Context) (nodes []string, _ error) {
-	for _, prefix := range []string{"packs/", footers} {
+	for _, prefix := range []string{"packs/", footers, witnesses} {
 		items, err := a.store.List(ctx, prefix)
 		if err != nil {
 			return nil, err
@@ -183,7 +227,7 @@ func (a *Archive) ForgetMissing(ctx context.Context, v *PackView) error {
 	var keys []string
 	for _, p := range v.Missing {
 		if time.Since(time.UnixMicro(p.Time)) > orphansLast {
-			keys = append(keys, p.markerKey())
+			keys = append(keys, p.markers()...)
 		}
 	}
 	return a.delete(ctx, keys...)

@@ -36,6 +36,7 @@ type Pack struct {
 	// sections are nil if neither its footer nor its marker tells of them.
 	sections   []section
 	markerSize int64
+	witnessed  bool
 	stored     time.Time
 }
 

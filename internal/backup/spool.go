@@ -160,7 +160,7 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 		return err
 	}
 	for _, p := range packs {
-		if err := s.archive.delete(ctx, p.markerKey(), p.Key()); err != nil {
+		if err := s.archive.delete(ctx, append(p.markers(), p.Key())...); err != nil {
 			return err
 		}
 	}

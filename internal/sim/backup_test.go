@@ -44,39 +44,41 @@ type simSaver struct {
 }
 
 func performBacked(t *testing.T, script func(*backedScene)) {
-	eachTake(t, func(seed uint64) {
-		synctest.Test(t, func(t *testing.T) {
-			parallel.Store(t, true) // which a bubble cannot be
-			performSeed(t, seed, func(s *scene) {
-				b := &backedScene{scene: s, t: t, bucket: t.TempDir(), savers: map[*node]*simSaver{}}
-				at, err := store.Parse("file://" + b.bucket)
-				s.expect(err, nil)
-				b.archive, err = backup.Create(t.Context(), at, nil)
-				s.expect(err, nil)
-				s.limits.Segment, s.limits.Log = 1<<20, 8<<20 // so that entries outlast a checkpoint, as on real nodes
-				for _, n := range s.nodes {
-					n.retention = commit.UntilReleased // as package node has it
+	eachTake(t, func(seed uint64) { performBackedSeed(t, seed, script) })
+}
+
+func performBackedSeed(t *testing.T, seed uint64, script func(*backedScene)) {
+	synctest.Test(t, func(t *testing.T) {
+		parallel.Store(t, true) // which a bubble cannot be
+		performSeed(t, seed, func(s *scene) {
+			b := &backedScene{scene: s, t: t, bucket: t.TempDir(), savers: map[*node]*simSaver{}}
+			at, err := store.Parse("file://" + b.bucket)
+			s.expect(err, nil)
+			b.archive, err = backup.Create(t.Context(), at, nil)
+			s.expect(err, nil)
+			s.limits.Segment, s.limits.Log = 1<<20, 8<<20 // so that entries outlast a checkpoint, as on real nodes
+			for _, n := range s.nodes {
+				n.retention = commit.UntilReleased // as package node has it
+			}
+			s.restart(s.nodes...)
+			s.awaitWrite(s.db)
+			s.makeLeader(s.a)
+			b.turn.Lock()
+			defer func() {
+				for _, saver := range b.savers {
+					saver.kill()
 				}
-				s.restart(s.nodes...)
-				s.awaitWrite(s.db)
-				s.makeLeader(s.a)
+				b.turn.Unlock()
+				time.Sleep(time.Minute) // in which they end
 				b.turn.Lock()
-				defer func() {
-					for _, saver := range b.savers {
-						saver.kill()
+				for _, n := range s.nodes {
+					if n.retention = commit.NoConsumer; n.process != nil {
+						n.process.engine.Retainer().Retain(n.retention)
 					}
-					b.turn.Unlock()
-					time.Sleep(time.Minute) // in which they end
-					b.turn.Lock()
-					for _, n := range s.nodes {
-						if n.retention = commit.NoConsumer; n.process != nil {
-							n.process.engine.Retainer().Retain(n.retention)
-						}
-					}
-				}()
-				b.pass(time.Second)
-				script(b)
-			})
+				}
+			}()
+			b.pass(time.Second)
+			script(b)
 		})
 	})
 }
@@ -257,6 +259,7 @@ func (v *simSaver) Conflict(why error)                                   { v.s.t
 func (v *simSaver) Ended(context.Context, backup.Database) (bool, error) { return false, nil }
 func (v *simSaver) Keep() time.Duration                                  { return time.Hour }
 func (v *simSaver) Drill(context.Context, func(disk.File) error) error   { return errors.ErrUnsupported }
+func (v *simSaver) AskForKey(context.Context, func([]byte))              {}
 func (v *simSaver) Near(string) bool                                     { return true }
 func (v *simSaver) Standing(string) (up, removed bool)                   { return true, false }
 func (v *simSaver) Steward() bool                                        { return false }

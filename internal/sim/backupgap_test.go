@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // In these scenes run is time that passes only for the nodes: their savers are as late as the scene likes.
@@ -19,16 +21,23 @@ func (s *backedScene) leader() *node {
 }
 
 func (s *backedScene) expectNoGap() {
+	if err := s.findGap(); err != nil {
+		s.failf("backup: %v", err)
+	}
+}
+
+func (s *backedScene) findGap() error {
 	s.awaitWrite(s.db)
 	s.pass(40 * time.Second)
 	h, err := s.archive.Packs(nil).History(s.t.Context(), backup.Database{Name: s.db.name, Group: s.db.id}, time.Time{})
 	if s.expect(err, nil); s.err != nil {
-		return
+		return nil
 	}
 	now, _ := s.leader().process.engine.Committed(s.db.id)
 	if ranges := h.Ranges(); len(ranges) != 1 || ranges[0].To.Index < now.Changed {
-		s.failf("backup: its last change is %d, and its history %+v", now.Changed, ranges)
+		return fmt.Errorf("its last change is %d, and its history %+v", now.Changed, ranges)
 	}
+	return nil
 }
 
 // turnLogsOver writes more to another database than logs keep without a reason.
@@ -67,6 +76,23 @@ func TestNoGapFromLogsThatTurnOver(t *testing.T) {
 		s.restart(s.nodes...)
 		s.expectNoGap()
 		s.check(s.logsAreShort(), "the logs are still held")
+	})
+}
+
+func TestNoGapFromAPowerLossAfterABurstThatOverfillsTheLogs(t *testing.T) {
+	inParallel(t)
+	performBackedSeed(t, 0, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		other := s.create(s.b, s.c, s.a)
+		s.awaitWrite(s.db)
+		for range 24 {
+			s.finish(s.begin(s.a, other, call{write: true, size: int(s.limits.Log / 16)})) // some may be refused
+		}
+		for _, n := range s.nodes {
+			n.crash(true)
+			n.boot()
+		}
+		knownbug.Expect(t, "power-loss-after-a-burst-leaves-a-gap", s.findGap())
 	})
 }
 

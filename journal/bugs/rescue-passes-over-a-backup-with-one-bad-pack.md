@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** It asked the archive for the last state alone, and passed the backup over if that failed.
 
-**Fix.** It steps back to the last state that can be restored, and goes on from that if it is beyond the survivor's.
+**Fix.** It steps back to the last state that can be restored, and goes on from that if it is beyond the survivor's. Its answer then has a warning.
 
 **Test.** `backup.TestARescueTakesWhatIsSoundOfADamagedBackup`.
 

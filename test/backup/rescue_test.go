@@ -24,15 +24,16 @@ func (s *site) leaveBehind(change func()) {
 	s.Nodes[0].Start()
 }
 
-// awaitOutput repeats a command until it prints a text.
-func (s *site) awaitOutput(text, words string) {
+// awaitOutput repeats a command until it prints a text, and returns all that it printed then.
+func (s *site) awaitOutput(text, words string) (out string) {
 	s.t.Helper()
 	s.Eventually(words+" says "+text, func() error {
-		if _, out := s.try(words); !strings.Contains(out, text) {
+		if _, out = s.try(words); !strings.Contains(out, text) {
 			return errors.New(out)
 		}
 		return nil
 	})
+	return out
 }
 
 func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
@@ -100,6 +101,8 @@ func TestARescueTakesWhatIsSoundOfADamagedBackup(t *testing.T) {
 	s.must(err)
 	pack[0] ^= 1
 	s.must(os.WriteFile(last, pack, 0o600))
-	s.awaitOutput("Rescued 1 of", rescueAll)
+	if out := s.awaitOutput("Rescued 1 of", rescueAll); !strings.Contains(out, `The backup had later writes of "acme"`) {
+		t.Errorf("it does not say that it has stepped back:\n%s", out)
+	}
 	s.wantRows("acme", 2)
 }

@@ -119,3 +119,57 @@ func TestAFollowersMendIsNoConflictForANewLeader(t *testing.T) {
 		w.want(OK)
 	})
 }
+
+func TestTheLossOfAnyPackWithItsMarkerShows(t *testing.T) {
+	for lost := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, 1, 3)
+			for _, g := range w.groups {
+				w.writeForGood(g)
+			}
+			time.Sleep(3 * packEvery)
+			w.nodes[0].stop()
+			must(t, errors.Join(os.Remove(w.objects("/packs/")[lost]), os.Remove(w.objects("/footers/")[lost])))
+			if g := w.groups[lost]; w.restorable(w.archive.Packs(nil), g, backup.At{}, g.at.File) {
+				t.Errorf("pack %d was not needed", lost)
+			}
+		})
+	}
+}
+
+func TestWitnessesGoWithTheirPacks(t *testing.T) {
+	for _, adopted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, 1, 1)
+			w.writeForGood(w.groups[0])
+			if time.Sleep(watchEvery); len(w.objects("/witnesses/")) != 1 {
+				t.Fatal("the witnesses are", w.objects("/witnesses/"))
+			} else if adopted {
+				w.restart(0)
+			}
+			time.Sleep(abandonedAfter + 2*watchEvery)
+			if w.wantWhole(); len(w.objects("/witnesses/")) > 0 {
+				t.Error("a witness is left")
+			}
+		})
+	}
+}
+
+func TestAReaderWaitsForANewLeadersMend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		g := w.groups[0]
+		w.write(g, 100)
+		w.set(func() { w.stuck = true })
+		w.crash(0)
+		w.write(g, 100)
+		time.Sleep(packEvery)
+		time.AfterFunc(time.Second, func() { w.set(func() { w.stuck = false }) })
+		lives, err := w.archive.Packs(nil).SettledLives(t.Context(), g.Name, backup.At{})
+		if must(t, err); lives[0].Newest().Index != g.at.Index {
+			t.Fatal("the new leader's pack is not there")
+		} else if gap := lives[0].Lacks(backup.At{}); gap != nil {
+			t.Error(gap)
+		}
+	})
+}

@@ -198,7 +198,33 @@ func (s *Saver) tidy(ctx context.Context) {
 		if err != nil {
 			pause = packEvery
 		}
-		s.tidyNow.wait(ctx, pause)
+		s.witnessFor(ctx, pause)
+	}
+}
+
+// witnessFor passes tidy's pause. Meanwhile it gives a witness to the node's first and last packs in the archive,
+// once they have been so for a while. A busy node's last is soon followed by another, and needs none.
+func (s *Saver) witnessFor(ctx context.Context, pause time.Duration) {
+	for until := time.Now().Add(pause); time.Now().Before(until); {
+		select {
+		case <-time.After(min(packEvery, time.Until(until))):
+		case <-s.tidyNow:
+			return
+		case <-ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		uploaded, may := s.uploaded, s.mayWrite()
+		s.mu.Unlock()
+		if len(uploaded) == 0 || !may {
+			continue
+		}
+		for i, p := range []*backup.Pack{uploaded[0], uploaded[len(uploaded)-1]} {
+			due := time.Since(time.UnixMicro(p.Time)) > packEvery+retryAfter && !slices.Contains(s.witnessed[:], p)
+			if due && s.spool.Witness(ctx, p) == nil {
+				s.witnessed[i] = p
+			}
+		}
 	}
 }
 

@@ -23,7 +23,11 @@ func (s *Saver) retain(ctx context.Context) {
 	for {
 		retention, released := commit.BestEffort, map[uint64]uint64{}
 		s.mu.Lock()
-		if s.mayWrite() && s.chores[uploading].err == nil || s.chores[readingKey].err == errUnread {
+		works := s.mayWrite() && s.chores[uploading].err == nil
+		if s.chores[readingKey].ended.IsZero() { // it has not answered since the start
+			works = time.Since(s.started) < giveUpAfter
+		}
+		if works {
 			retention = commit.UntilReleased
 		}
 		for group, d := range s.databases {

@@ -14,7 +14,6 @@ package saver
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -76,6 +75,8 @@ type Source interface {
 	Release(indexes map[uint64]uint64)
 	// AskLeaders calls [Saver.Releasable] at the nodes that may lead some groups, and passes each answer on.
 	AskLeaders(ctx context.Context, groups []uint64, answer func(map[uint64]uint64))
+	// AskForKey calls [Saver.SealedKey] at other nodes, and passes on each that it gets.
+	AskForKey(ctx context.Context, answer func(sealed []byte))
 	Pin(ctx context.Context, group uint64) (Snapshot, commit.Position, error)
 	// ReadChanges is multiraft.Engine.ReadChanges.
 	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
@@ -131,10 +132,12 @@ type Saver struct {
 	reserve  *backup.Reserve
 	farPacks *backup.Packs // for the databases that may have come from another cell
 	opened   chan struct{}
+	opening  sync.Mutex
 
 	packNow, checkKeyNow, tidyNow, remainsNow bell
 
 	unmarked  map[string]time.Time // since when tidy has seen packs without a marker
+	witnessed [2]*backup.Pack      // the first and the last that tidy has given a witness
 	largeMend chan struct{}        // admits one at a time
 	scanning  sync.Mutex           // orders scans, so that none replaces a later one
 
@@ -190,10 +193,8 @@ func (s *Saver) Run(ctx context.Context) {
 	lasting, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer s.broadcast()
 	defer stop()
-	if a, err := backup.Reopen(ctx, s.o.Archive, s.o.Secret, s.o.Spool); err == nil {
-		s.update(func() { s.chores[readingKey].err = errUnread })
-		s.open(a)
-	}
+	s.reopen(ctx)
+	go s.borrowKey(ctx)
 	go s.watchKey(lasting)
 	var retaining sync.WaitGroup
 	defer retaining.Wait() // or it could undo what the caller sets next
@@ -241,50 +242,6 @@ func (s *Saver) Archive() *backup.Archive {
 	default:
 		return nil
 	}
-}
-
-var errUnread = errors.New("it has not been read yet")
-
-// watchKey opens the archive, and keeps making sure that it still could. Nothing is written meanwhile: the
-// bucket may have been emptied, or the directory may not be the one that other nodes see.
-func (s *Saver) watchKey(ctx context.Context) {
-	for {
-		pause := watchEvery
-		if s.attempt(readingKey, func() error { return s.readKey(ctx) }) != nil {
-			s.update(func() { s.awayAt = time.Now() })
-			pause = retryAfter
-		}
-		if !s.checkKeyNow.wait(ctx, pause) {
-			return
-		}
-	}
-}
-
-func (s *Saver) readKey(ctx context.Context) error {
-	if s.archive != nil {
-		return s.archive.CheckKey(ctx, s.o.Secret)
-	}
-	a, err := backup.Open(ctx, s.o.Archive, s.o.Secret)
-	if err == nil {
-		s.open(a)
-	}
-	return err
-}
-
-func (s *Saver) open(a *backup.Archive) {
-	s.archive, s.spool = a, a.Spool(s.o.Node, s.o.Spool)
-	if err := s.spool.KeepKey(s.o.Secret); err != nil {
-		s.o.Log.Warn("cannot keep the backup's key, so a restart while its store is away would leave a gap", "error", err)
-	}
-	s.measureLeftovers()
-	s.reserve = s.spool.Reserve()
-	s.packs = s.archive.Packs(s.o.Source.Near)
-	s.farPacks = s.archive.PacksFor(func(group uint64) bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return s.databases[group] != nil
-	})
-	close(s.opened)
 }
 
 // mayWrite needs s.mu.

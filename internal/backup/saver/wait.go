@@ -84,3 +84,19 @@ func (s *Saver) Flush(ctx context.Context) error {
 	}
 	return nil
 }
+
+// Vacate waits until the spool has nothing that the archive lacks. Unlike Flush it needs no store if nothing waits.
+func (s *Saver) Vacate(ctx context.Context) error {
+	if s.Archive() == nil {
+		return nil
+	}
+	asked, empty := time.Now(), false
+	s.packNow.ring()
+	if s.await(ctx, func() bool {
+		empty = len(s.queue) == 0 && s.leftover == 0
+		return s.packedAt.After(asked)
+	}) && empty {
+		return nil
+	}
+	return s.Flush(ctx)
+}

@@ -62,10 +62,11 @@ type group struct {
 type node struct {
 	*world
 	*Saver
-	number int
-	buffer *commit.Buffer
-	spool  string
-	dead   bool
+	number    int
+	buffer    *commit.Buffer
+	spool     string
+	dead      bool
+	retention commit.Retention
 	// believes, unless it is nil, is what it takes its replicas to be.
 	believes []Replica
 	stop     func()
@@ -285,7 +286,20 @@ func (n *nodeSource) Replicas() (replicas []Replica) {
 	return replicas
 }
 
-func (n *nodeSource) Retain(commit.Retention)   {}
+func (n *nodeSource) Retain(r commit.Retention) {
+	defer n.lock()()
+	n.retention = r
+}
+
+func (n *nodeSource) AskForKey(_ context.Context, answer func([]byte)) {
+	unlock := n.lock()
+	other := n.nodes[(n.number+1)%len(n.nodes)]
+	unlock()
+	if sealed := other.SealedKey(); sealed != nil {
+		answer(sealed)
+	}
+}
+
 func (n *nodeSource) Release(map[uint64]uint64) {}
 
 func (n *nodeSource) AskLeaders(_ context.Context, groups []uint64, answer func(map[uint64]uint64)) {

@@ -46,6 +46,8 @@ type Archive interface {
 	// Fetch lends use a tenant's file at an entry, or if that is lost at the last before it that is not, and says
 	// which. The error is multiraft.ErrDamaged if there is none.
 	Fetch(ctx context.Context, name string, at membership.Origin, use func(*io.SectionReader, membership.Origin) error) error
+	// Vacate has a running node send what waits in its spool, and refuses if some may be left.
+	Vacate(ctx context.Context, node string) error
 }
 
 // Saved is what the backup knows of a group. It is zero while backup is off.
@@ -150,9 +152,9 @@ func (r *rescue) foundWithoutCopy(ctx context.Context, q founding) (successor, e
 }
 
 // foundOnlyFromArchive is the other node's side of that.
-func (op *Operator) foundOnlyFromArchive(ctx context.Context, q founding, c multiraft.Config) error {
+func (op *Operator) foundOnlyFromArchive(ctx context.Context, q founding, c multiraft.Config, next *successor) error {
 	q.Saved.update(&c.Settings)
-	if done, err := op.foundFromArchive(ctx, q, c); done {
+	if done, err := op.foundFromArchive(ctx, q, c, next); done {
 		return err
 	}
 	return multiraft.ErrDamaged
@@ -174,13 +176,21 @@ func (s *Saved) passes(last membership.Origin) bool {
 		cmp.Or(cmp.Compare(s.At.Term, last.Term), cmp.Compare(s.At.Index, last.Index)) > 0)
 }
 
+// warning is what the operator must know of a successor, if anything.
+func (s successor) warning(name string) string {
+	if !s.Short {
+		return ""
+	}
+	return fmt.Sprintf("The backup had later writes of %q, but they are lost or damaged: it goes on from an earlier state.", name)
+}
+
 // foundFromArchive founds a successor from the backup, if that has got further than the copy that c is from.
-func (op *Operator) foundFromArchive(ctx context.Context, q founding, c multiraft.Config) (done bool, _ error) {
+func (op *Operator) foundFromArchive(ctx context.Context, q founding, c multiraft.Config, next *successor) (done bool, _ error) {
 	if !q.Saved.passes(c.Settings.Origin) {
 		return false, nil
 	}
 	err := op.archive.Fetch(ctx, c.Name, q.Saved.At, func(file *io.SectionReader, at membership.Origin) error {
-		if at.Index < q.Saved.At.Index {
+		if next.Short = at.Index < q.Saved.At.Index; next.Short {
 			op.Log.Warn("the backup has lost a database's last writes", "database", c.Name, "had", q.Saved.At.Index, "has", at.Index)
 		}
 		if sound := (Saved{At: at}); !sound.passes(c.Settings.Origin) {
@@ -192,6 +202,7 @@ func (op *Operator) foundFromArchive(ctx context.Context, q founding, c multiraf
 	})
 	if errors.Is(err, multiraft.ErrDamaged) {
 		op.Log.Warn("a rescue passes over the backup, which is damaged", "database", c.Name, "error", err)
+		next.Short = true
 		return false, nil
 	} else if err == nil {
 		op.Log.Info("a rescue goes on from the backup, which had got further", "database", c.Name)

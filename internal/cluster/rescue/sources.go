@@ -184,6 +184,8 @@ type successor struct {
 	Spent string
 	// Want is where the old group's replicas were meant to be. It is empty if that left no copy.
 	Want []string
+	// Short says that it lacks writes which the backup once had.
+	Short bool `json:",omitempty"`
 }
 
 // found makes a successor from the first of some sources that turns out to be sound.
@@ -211,7 +213,8 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 	c.Members = []multiraft.Member{{Replica: 1, Node: op.Self.Name, Incarnation: op.Host.Incarnation()}}
 	defer op.janitor.CheckLater(q.Group) // if the rescue dies, nobody else knows of this replica
 	if q.Copy == "" && !c.System() {
-		return next, op.foundOnlyFromArchive(ctx, q, c)
+		err := op.foundOnlyFromArchive(ctx, q, c, &next)
+		return next, err
 	} else if q.Copy == "" {
 		return next, op.Host.Found(ctx, q.Group, c, nil, true)
 	}
@@ -237,7 +240,7 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 		settings.NotBefore, settings.Serial = c.Settings.NotBefore, c.Settings.Serial
 		q.Saved.update(&settings)
 		c.Settings, next.Want = settings, s.Config.Want
-		if done, err := op.foundFromArchive(ctx, q, c); done {
+		if done, err := op.foundFromArchive(ctx, q, c, &next); done {
 			return err
 		}
 		if settings.Origin.Index == s.LastIndex {

@@ -23,8 +23,8 @@ var errStartedEmpty = errors.New("no replica was left of this part of the direct
 	"started empty; the databases that a node or the backup has are listed again, and the others are " +
 	"not, but 'flotilla salvage' can read them from the lost disks")
 
-// succeed ends a group, puts a successor in its place, and returns the node of that.
-func (r *rescue) succeed(ctx context.Context, p *target) (node string, _ error) {
+// succeed ends a group, puts a successor in its place, and returns that.
+func (r *rescue) succeed(ctx context.Context, p *target) (successor, error) {
 	succeed := r.succeedTenant
 	if p.name == topology.RootName {
 		succeed = r.succeedRoot
@@ -42,18 +42,18 @@ func (r *rescue) succeed(ctx context.Context, p *target) (node string, _ error) 
 	switch {
 	case errors.Is(err, errStartedEmpty):
 		r.Log.Warn("a part of the directory had no replica left, and starts empty")
-		return "", fmt.Errorf("%w: %w", outcome.ErrRefused, err)
+		return successor{}, fmt.Errorf("%w: %w", outcome.ErrRefused, err)
 	case err != nil && r.overtaken(ctx, p, next):
-		return "", unneeded(p.name)
+		return successor{}, unneeded(p.name)
 	case errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrNotFound):
-		return "", err
+		return successor{}, err
 	case err != nil:
-		return "", fmt.Errorf("%w: rescue %q again: %v", outcome.ErrUnknown, p.name, err)
+		return successor{}, fmt.Errorf("%w: rescue %q again: %v", outcome.ErrUnknown, p.name, err)
 	}
 	r.Log.Warn("rescued a database from one copy", "database", p.name, "peer", next.Node)
 	// If this is lost, the source stays set aside, and repair chooses the nodes.
 	remote.Tell(ctx, r.groups, callSettle, next, []string{next.Node})
-	return next.Node, nil
+	return next, nil
 }
 
 // overtaken reports whether another rescue has put its own successor in a group's place.

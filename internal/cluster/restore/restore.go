@@ -105,6 +105,8 @@ type Options struct {
 	Secret     *auth.Secret // nil on an insecure cluster
 	// TempDir lies in DataDir, and is emptied at each start but for SpoolDir.
 	DataDir, TempDir string
+	// SyncFailed is told of each failed sync in SpoolDir.
+	SyncFailed func(error)
 }
 
 // Backup is one node's part. It is safe for concurrent use.
@@ -160,6 +162,8 @@ func New(o Options) *Backup {
 		}))
 	}
 	callFlush.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.FlushEnds(ctx) }))
+	callVacate.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.Vacate(ctx) }))
+	callKey.Handle(b.Peers, b.keyHere)
 	callRecovery.Handle(b.Peers, func(context.Context, rpc.None) (*Recovery, error) {
 		return b.recovery.Load().progress(), nil
 	})
@@ -235,7 +239,7 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 		return err
 	}
 	on := backup.SpoolDisk{Guard: b.space.Spool}
-	if on.FS, err = disk.NewOS(spool); err != nil {
+	if on.FS, err = b.o.openSpool(spool); err != nil {
 		return err
 	}
 	on.FS, on.Pacer = b.o.Host.DiskBudget().Meter(on.FS), b.o.Host.DiskBudget()

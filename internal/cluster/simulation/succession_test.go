@@ -220,8 +220,8 @@ func TestARescueGoesOnFromTheFurthestCopy(t *testing.T) {
 		w.locked(func() { w.setAside(ahead, ahead.replicas[group], retirement) })
 		time.Sleep(5 * time.Second)
 		p = w.running(behind)
-		if from, err := p.node.Rescue(p.ctx, acme, "", nodes[:1]); from != ahead.name {
-			t.Errorf("it goes on from %q: %v", from, err)
+		if from, err := p.node.Rescue(p.ctx, acme, "", nodes[:1]); from.Node != ahead.name {
+			t.Errorf("it goes on from %q: %v", from.Node, err)
 		}
 		if len(p.SetAsideCopies()) != 1 {
 			t.Error("the replica that was left behind is not set aside")

@@ -1,0 +1,46 @@
+package saver
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/test/knownbug"
+)
+
+// silentlyShort returns an error if the archive passes off an earlier state as a database's latest.
+func (w *world) silentlyShort(g *group) error {
+	f, err := disk.NewMem(nil).Open("file", disk.Create)
+	must(w.t, err)
+	reached, gap, err := w.archive.Packs(nil).RestoreNearest(w.t.Context(), g.Database, backup.At{}, time.Time{}, f)
+	if must(w.t, err); gap == nil && reached.Index < g.at.Changed {
+		return fmt.Errorf("it ends at entry %d of %d, and tells of no gap", reached.Index, g.at.Changed)
+	}
+	return nil
+}
+
+func TestTheArchiveAloneHasEveryAcknowledgedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		w.write(w.groups[0], 100)
+		knownbug.Expect(t, "recovery-lacks-the-last-seconds", w.silentlyShort(w.groups[0]))
+	})
+}
+
+func TestARollbackOfTheWholeStoreShowsWithNoNodeLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, earlier := newWorld(t, 0, 1, 1), t.TempDir()
+		synctest.Wait()
+		must(t, os.CopyFS(earlier, os.DirFS(w.dir)))
+		w.writeForGood(w.groups[0])
+		w.nodes[0].stop()
+		must(t, w.silentlyShort(w.groups[0]))
+		must(t, os.RemoveAll(w.dir))
+		must(t, os.CopyFS(w.dir, os.DirFS(earlier)))
+		knownbug.Expect(t, "recovery-from-a-rolled-back-bucket-exits-0", w.silentlyShort(w.groups[0]))
+	})
+}

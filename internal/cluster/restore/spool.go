@@ -1,0 +1,68 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// A spool takes part in the beginning and the end of its node's life: it needs the archive's key before the node leads
+// anything, and must be empty before the node is removed.
+
+const (
+	callKey    rpc.Method[string, []byte]     = "backup-key"
+	callVacate rpc.Method[rpc.None, rpc.None] = "backup-vacate"
+)
+
+// openSpool returns a directory of the node's disk, whose failures are the node's.
+func (o Options) openSpool(dir string) (disk.FS, error) {
+	fs, err := disk.NewOS(dir)
+	if err != nil {
+		return nil, err
+	}
+	return disk.OnFailedSync(fs, o.SyncFailed), nil
+}
+
+func (s *source) AskForKey(ctx context.Context, answer func(sealed []byte)) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	others := slices.DeleteFunc(s.upNodes(), func(node string) bool { return node == s.Self.Name })
+	work.Each(others, nodesAtOnce, func(_ int, node string) {
+		if sealed, err := callKey.Call(ctx, s.Peers, node, s.archive); err == nil && len(sealed) > 0 {
+			answer(sealed)
+			cancel()
+		}
+	})
+}
+
+func (b *Backup) keyHere(_ context.Context, archive string) ([]byte, error) {
+	if s := b.saving.Load(); s != nil && s.archive == archive {
+		return s.SealedKey(), nil
+	}
+	return nil, nil
+}
+
+// Vacate implements [rescue.Archive].
+func (b *Backup) Vacate(ctx context.Context, node string) error {
+	if to := b.View().Backup; to.Archive == "" || to.Conflict != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	_, err := callVacate.Call(ctx, b.Peers, node, rpc.None{})
+	if errors.Is(err, rpc.ErrUnreachable) { // it may run release 0.1.0
+		_, err = callFlush.Call(ctx, b.Peers, node, rpc.None{})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s is drained, but may hold changes that the backup's store has not taken; remove it "+
+			"when 'flotilla backup status' is ok, or stop it first to give those up", outcome.ErrRefused, node)
+	}
+	return nil
+}
