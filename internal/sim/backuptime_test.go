@@ -2,11 +2,13 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/saver"
+	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
@@ -32,6 +34,36 @@ func TestAWriteIsNotDatedAfterItsAnswer(t *testing.T) {
 			s.failf("backup: entry %d had been answered, and the state of that time ends at %d", now.Changed, got.Index)
 		}
 	})
+}
+
+// It wakes to its followers' acknowledgements, and only then to the news of its successor.
+func TestAPausedLeaderDatesNoWriteAfterItsSuccessors(t *testing.T) {
+	dated := 0
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		s.awaitWrite(s.db)
+		s.run(100 * time.Millisecond)
+		old, changes := s.leader(), commit.NewBuffer(1<<30, nil)
+		old.process.engine.Tap(changes)
+		others := slices.DeleteFunc([]*node{s.a, s.b, s.c}, func(n *node) bool { return n == old })
+		before := s.status(old).LastIndex
+		s.begin(old, s.db, call{write: true, size: 1})
+		s.until("a follower to have it", func() bool { return s.status(others[0]).LastIndex > before || s.status(others[1]).LastIndex > before })
+		old.paused = true
+		s.pass(time.Second)
+		s.writeAtOneOf(others...)
+		answered := time.Now()
+		s.pass(time.Second)
+		old.resume()
+		s.pass(time.Second)
+		for _, run := range changes.Take() {
+			dated++
+			s.check(run.To.Time <= answered.UnixMicro(), "a write is dated after the answer to a later one")
+		}
+	})
+	if dated == 0 {
+		t.Error("no old leader has applied its write")
+	}
 }
 
 // save has a node's saver save the present, and returns its answer.

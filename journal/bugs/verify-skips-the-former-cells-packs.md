@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** If that chain does not reach what the node has saved, they use all cells' packs. The verification of a deleted database still reads only the steward's cell's.
 
-**Test.** `saver.TestAVerificationReadsThePacksOfTheFormerCell`.
+**Test.** `saver.TestAVerificationReadsThePacksOfTheFormerCell`, and for a database that is deleted `saver.TestADeletedDatabaseIsVerifiedAcrossCells`.
 
 **Cost.** Such a verification reads every pack's footer.
 

@@ -41,8 +41,13 @@ func (s *Saver) verifyDeleted(ctx context.Context, began time.Time, asked bool) 
 	if err != nil {
 		return err
 	}
+	ended := map[uint64]bool{}
 	for _, e := range ends {
-		size, err := s.verifyEnded(ctx, e, began)
+		ended[e.Group] = true
+	}
+	packs := s.archive.PacksFor(func(group uint64) bool { return ended[group] }) // of all cells, since some have moved
+	for _, e := range ends {
+		size, err := s.verifyEnded(ctx, e, packs, began)
 		if err != nil {
 			return err
 		}
@@ -56,8 +61,8 @@ func (s *Saver) verifyDeleted(ctx context.Context, began time.Time, asked bool) 
 }
 
 // verifyEnded reads what an undelete would, and returns its size.
-func (s *Saver) verifyEnded(ctx context.Context, e backup.End, since time.Time) (size int64, _ error) {
-	view, err := s.nearPacks().View(ctx, since)
+func (s *Saver) verifyEnded(ctx context.Context, e backup.End, packs *backup.Packs, since time.Time) (size int64, _ error) {
+	view, err := packs.View(ctx, since)
 	if err != nil {
 		return 0, err
 	}

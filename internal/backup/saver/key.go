@@ -3,6 +3,7 @@ package saver
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
@@ -10,11 +11,17 @@ import (
 
 // No pack can be sealed without the archive's key. While the store is away, it comes from the node's spool or a peer.
 
+// An opener tries all three at once.
+type opener struct {
+	*Saver
+	opening sync.Mutex
+}
+
 var errUnread = errors.New("it has not been read yet")
 
 // watchKey opens the archive, and keeps making sure that it still could. Nothing is written meanwhile: the
 // bucket may have been emptied, or the directory may not be the one that other nodes see.
-func (s *Saver) watchKey(ctx context.Context) {
+func (s *opener) watchKey(ctx context.Context) {
 	for {
 		pause := watchEvery
 		if s.attempt(readingKey, func() error { return s.readKey(ctx) }) != nil {
@@ -27,7 +34,7 @@ func (s *Saver) watchKey(ctx context.Context) {
 	}
 }
 
-func (s *Saver) readKey(ctx context.Context) error {
+func (s *opener) readKey(ctx context.Context) error {
 	if a := s.Archive(); a != nil {
 		return a.CheckKey(ctx, s.o.Secret)
 	}
@@ -39,7 +46,7 @@ func (s *Saver) readKey(ctx context.Context) error {
 }
 
 // open takes the first handle that it is given.
-func (s *Saver) open(a *backup.Archive) {
+func (s *opener) open(a *backup.Archive) {
 	s.opening.Lock()
 	defer s.opening.Unlock()
 	if s.Archive() != nil {
@@ -61,7 +68,7 @@ func (s *Saver) open(a *backup.Archive) {
 }
 
 // reopen opens the archive with the key that the spool has, if any.
-func (s *Saver) reopen(ctx context.Context) {
+func (s *opener) reopen(ctx context.Context) {
 	a, err := backup.Reopen(ctx, s.o.Archive, s.o.Secret, s.o.Spool)
 	if err != nil {
 		return
@@ -75,7 +82,7 @@ func (s *Saver) reopen(ctx context.Context) {
 }
 
 // borrowKey asks other nodes, for as long as the store has not given the key.
-func (s *Saver) borrowKey(ctx context.Context) {
+func (s *opener) borrowKey(ctx context.Context) {
 	for sleep(ctx, retryAfter) && s.Archive() == nil {
 		s.o.Source.AskForKey(ctx, func(sealed []byte) {
 			s.opening.Lock()

@@ -173,3 +173,27 @@ func TestAReaderWaitsForANewLeadersMend(t *testing.T) {
 		}
 	})
 }
+
+func TestADeletedDatabaseIsVerifiedAcrossCells(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		w.set(func() { w.cells = true })
+		g := w.groups[0]
+		w.writeForGood(g)
+		w.elect(g, 1)
+		w.writeForGood(g)
+		time.Sleep(time.Minute)
+		w.set(func() { w.groups, w.ended = nil, true })
+		must(t, w.archive.PutEnd(t.Context(), backup.Epitaph{Database: g.Database}, w.archive.Point(g.at)))
+		path := w.objects("/packs/n1/")[0]
+		pack, err := os.ReadFile(path)
+		must(t, err)
+		pack[0] ^= 1
+		must(t, os.WriteFile(path, pack, 0o600))
+		for _, n := range w.nodes {
+			n.Verify()
+		}
+		time.Sleep(time.Minute)
+		w.want(Failing)
+	})
+}

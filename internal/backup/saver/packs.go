@@ -183,8 +183,15 @@ func (s *Saver) regroupDue() bool {
 // Tidy has the packs looked at now, as after an erasure.
 func (s *Saver) Tidy() { s.tidyNow.ring() }
 
+// A tidier is the one goroutine that looks after the packs once they are uploaded.
+type tidier struct {
+	*Saver
+	unmarked  map[string]time.Time // since when it has seen packs without a marker
+	witnessed [2]*backup.Pack      // the first and the last that it has given a witness
+}
+
 // tidy watches the packs that are in the archive, and regroups them.
-func (s *Saver) tidy(ctx context.Context) {
+func (s *tidier) tidy(ctx context.Context) {
 	for s.await(ctx, s.mayWrite) {
 		var view *backup.PackView
 		err := s.attempt(listingPacks, func() (err error) {
@@ -204,7 +211,7 @@ func (s *Saver) tidy(ctx context.Context) {
 
 // witnessFor passes tidy's pause. Meanwhile it gives a witness to the node's first and last packs in the archive,
 // once they have been so for a while. A busy node's last is soon followed by another, and needs none.
-func (s *Saver) witnessFor(ctx context.Context, pause time.Duration) {
+func (s *tidier) witnessFor(ctx context.Context, pause time.Duration) {
 	for until := time.Now().Add(pause); time.Now().Before(until); {
 		select {
 		case <-time.After(min(packEvery, time.Until(until))):
@@ -229,7 +236,7 @@ func (s *Saver) witnessFor(ctx context.Context, pause time.Duration) {
 }
 
 // inspectPacks compares the archive's packs with those that the node has put there.
-func (s *Saver) inspectPacks(ctx context.Context) (*backup.PackView, error) {
+func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 	s.mu.Lock()
 	packs, uploaded := s.packs, s.uploaded
 	s.mu.Unlock()
@@ -267,7 +274,7 @@ func (s *Saver) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 }
 
 // tendMarkers has a steward mark the packs whose node died before it could, or whose marker is lost.
-func (s *Saver) tendMarkers(ctx context.Context, view *backup.PackView) error {
+func (s *tidier) tendMarkers(ctx context.Context, view *backup.PackView) error {
 	if !s.o.Source.Steward() {
 		return nil
 	}
@@ -287,7 +294,7 @@ func (s *Saver) tendMarkers(ctx context.Context, view *backup.PackView) error {
 	return s.archive.ForgetMissing(ctx, view)
 }
 
-func (s *Saver) regroup(ctx context.Context, view *backup.PackView) error {
+func (s *tidier) regroup(ctx context.Context, view *backup.PackView) error {
 	var erased map[uint64]bool
 	if len(view.Packs) > 0 {
 		var err error
@@ -329,7 +336,7 @@ func (s *Saver) regroup(ctx context.Context, view *backup.PackView) error {
 // regroupAbandoned regroups the first packs of one run whose process has gone. That is certain of the node's
 // own earlier runs and of a removed node's, so no erasure need wait for those. A node that is up sees to its own,
 // whatever the steward's clock makes of their age.
-func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView, erased map[uint64]bool) error {
+func (s *tidier) regroupAbandoned(ctx context.Context, view *backup.PackView, erased map[uint64]bool) error {
 	last, urgent := map[string]int64{}, map[string]bool{}
 	ours, steward := map[string]bool{}, s.o.Source.Steward()
 	for _, p := range view.Packs {

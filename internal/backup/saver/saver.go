@@ -132,14 +132,11 @@ type Saver struct {
 	reserve  *backup.Reserve
 	farPacks *backup.Packs // for the databases that may have come from another cell
 	opened   chan struct{}
-	opening  sync.Mutex
 
 	packNow, checkKeyNow, tidyNow, remainsNow bell
 
-	unmarked  map[string]time.Time // since when tidy has seen packs without a marker
-	witnessed [2]*backup.Pack      // the first and the last that tidy has given a witness
-	largeMend chan struct{}        // admits one at a time
-	scanning  sync.Mutex           // orders scans, so that none replaces a later one
+	largeMend chan struct{} // admits one at a time
+	scanning  sync.Mutex    // orders scans, so that none replaces a later one
 
 	mu sync.Mutex
 	// changed is broadcast whenever there may be other work, or some has ended.
@@ -193,9 +190,10 @@ func (s *Saver) Run(ctx context.Context) {
 	lasting, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer s.broadcast()
 	defer stop()
-	s.reopen(ctx)
-	go s.borrowKey(ctx)
-	go s.watchKey(lasting)
+	keys := &opener{Saver: s}
+	keys.reopen(ctx)
+	go keys.borrowKey(ctx)
+	go keys.watchKey(lasting)
 	var retaining sync.WaitGroup
 	defer retaining.Wait() // or it could undo what the caller sets next
 	retaining.Go(func() { s.retain(ctx) })
@@ -211,7 +209,7 @@ func (s *Saver) Run(ctx context.Context) {
 		}
 	}
 	go s.uploadPacks(lasting)
-	go s.tidy(ctx)
+	go (&tidier{Saver: s}).tidy(ctx)
 	go s.readBack(ctx)
 	go s.readBackDeleted(ctx)
 	go s.tendRemains(ctx)

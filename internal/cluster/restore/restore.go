@@ -147,8 +147,8 @@ func New(o Options) *Backup {
 	callSaved.Handle(b.Peers, b.savedHere)
 	callForget.Handle(b.Peers, b.forgetHere)
 	callSaveEnd.Handle(b.Peers, b.saveEndHere)
-	callMend.Handle(b.Peers, b.mendHere)
-	callRelease.Handle(b.Peers, b.releasableHere)
+	callMend.Handle(b.Peers, peer{b}.mendHere)
+	callRelease.Handle(b.Peers, peer{b}.releasableHere)
 	callOrder.Handle(b.Peers, b.orderHere)
 	callApplied.Handle(b.Peers, b.appliedHere)
 	callProgress.Handle(b.Peers, b.progressHere)
@@ -163,7 +163,7 @@ func New(o Options) *Backup {
 	}
 	callFlush.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.FlushEnds(ctx) }))
 	callVacate.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.Vacate(ctx) }))
-	callKey.Handle(b.Peers, b.keyHere)
+	callKey.Handle(b.Peers, peer{b}.keyHere)
 	callRecovery.Handle(b.Peers, func(context.Context, rpc.None) (*Recovery, error) {
 		return b.recovery.Load().progress(), nil
 	})

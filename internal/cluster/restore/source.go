@@ -103,7 +103,10 @@ func (s *source) AskLeaders(ctx context.Context, groups []uint64, answer func(ma
 	}
 }
 
-func (b *Backup) releasableHere(_ context.Context, r retained) (map[uint64]uint64, error) {
+// peer is the node as other nodes' savers see it. It answers only those of its own archive.
+type peer struct{ *Backup }
+
+func (b peer) releasableHere(_ context.Context, r retained) (map[uint64]uint64, error) {
 	if s := b.saving.Load(); s != nil && s.archive == r.Archive {
 		return s.Releasable(r.Groups), nil
 	}
@@ -141,7 +144,7 @@ func (s *source) MendElsewhere(ctx context.Context, group uint64, head backup.Po
 	return nil
 }
 
-func (b *Backup) mendHere(ctx context.Context, h hole) (*backup.Object, error) {
+func (b peer) mendHere(ctx context.Context, h hole) (*backup.Object, error) {
 	if s := b.saving.Load(); s != nil && s.archive == h.Archive {
 		return s.MendFrom(ctx, h.Group, h.Head)
 	}

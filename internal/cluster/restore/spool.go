@@ -42,7 +42,7 @@ func (s *source) AskForKey(ctx context.Context, answer func(sealed []byte)) {
 	})
 }
 
-func (b *Backup) keyHere(_ context.Context, archive string) ([]byte, error) {
+func (b peer) keyHere(_ context.Context, archive string) ([]byte, error) {
 	if s := b.saving.Load(); s != nil && s.archive == archive {
 		return s.SealedKey(), nil
 	}

@@ -1,0 +1,16 @@
+# A paused leader dated its last write after its successor's
+
+Status: fixed
+
+**How it showed.** `backup.TestEveryMomentCanBeRestoredDespiteFaults` failed once on a busy machine: a fork was refused for a wrong clock, though all nodes had the same.
+By the code, after a pause of under two seconds the fork would have lacked the successor's writes without a word.
+
+**Cause.** A change was dated when its leader learned of the commit. One that wakes from a pause reads its followers' old acknowledgements first.
+
+**Fix.** A change is dated at most 200 ms after its proposal, which is less than any silence that brings an election. For that, the entry has the time of the proposal itself, and not of the round's start.
+
+**Test.** `sim.TestAPausedLeaderDatesNoWriteAfterItsSuccessors`.
+
+**Cost.** One more look at the clock for each entry, with backup on. It was not measured.
+
+**Found by.** That fault test.
