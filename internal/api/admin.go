@@ -49,7 +49,7 @@ type Cluster interface {
 	Deadline(ahead time.Duration) string
 	CheckDeadline(ctx context.Context, deadline string) error
 
-	Rescue(ctx context.Context, db cluster.Ref, node string, lost []string, o ...rescue.Option) (string, error)
+	Rescue(ctx context.Context, db cluster.Ref, node string, lost []string, o ...rescue.Option) (cluster.RescueOutcome, error)
 	RescueAll(ctx context.Context, after string, lost []string, o ...rescue.Option) (cluster.RescuePage, error)
 	Unfenced(ctx context.Context, lost []string) string
 	SetAside(ctx context.Context) (cluster.SetAsideCopies, error)
