@@ -19,6 +19,8 @@ func TestANodeThatJoinsDuringAnOutageSpools(t *testing.T) {
 		for range 4 {
 			w.writeForGood(g)
 		}
+		w.restart(1)
+		w.crash(0) // so that no reserve stands in
 		end()
 		time.Sleep(2 * watchEvery)
 		w.wantWhole()
