@@ -130,7 +130,7 @@ func (im *importer) load(ctx context.Context, d *dump.Dump, path string) error {
 	} else if !d.EndsInCommit() && !im.whole {
 		return errUncheckedEnd
 	}
-	return dump.CheckRowIDs(ctx, path)
+	return d.CheckRowIDs(ctx, path)
 }
 
 type importSummary struct {

@@ -371,7 +371,7 @@ type crowded struct {
 func (c *crowded) ExecIf(ctx context.Context, db directory.Entry, begin []hrana.Statement, check func() error,
 	rest []hrana.Statement) error {
 	if _, again := c.tried.LoadOrStore(db.Name, nil); !again {
-		return &hrana.Error{Code: sqlite.ErrTimeLimit.Code, Message: sqlite.ErrTimeLimit.Message}
+		return &hrana.Error{Code: sqlite.ErrTimeLimit.Code, Message: sqlite.ErrTimeLimit.Error()}
 	}
 	return c.fleet.ExecIf(ctx, db, begin, check, rest)
 }

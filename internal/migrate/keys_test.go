@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 const (
@@ -67,6 +69,11 @@ func TestAKeysActionRunsOrIsSkippedOnlyAsTheFileAsks(t *testing.T) {
 
 		{sql: breakpointText + "\n" + strings.Replace(rebuild, "*", `"id", "tax"`, 1), refusal: "line 3: no such column: tax"},
 
+		{sql: sayOff + "PRAGMA legacy_alter_table = ON; ALTER TABLE accounts RENAME TO old; CREATE TABLE accounts (id INTEGER PRIMARY KEY)", refusal: orphans},
+		{sql: `CREATE TRIGGER g AFTER INSERT ON log BEGIN INSERT INTO later SELECT "nme" FROM accounts; END; CREATE TABLE later (a)`, refusal: "no such column: nme"},
+		{sql: `CREATE VIEW v AS SELECT "what" FROM log; DROP TABLE log; CREATE TABLE log (other)`, refusal: "no such column: what"},
+
+		{sql: `CREATE VIEW v AS SELECT "total" FROM log; ALTER TABLE log ADD total`, postings: "1 2"},
 		{sql: sayOn + dropRent, postings: "1"},
 		{sql: sayOn + "UPDATE accounts SET id = id + 10", postings: "11 12"},
 		{sql: "-- +goose NO TRANSACTION\n" + gooseUp + sayOn + dropRent, postings: "1"},
@@ -122,4 +129,18 @@ func TestAMigrationKeepsTheMeaningThatItWasAcceptedWith(t *testing.T) {
 			t.Errorf("accepted before the upgrade: %v; it leaves %q, and its dry run says %q", old, got, dry.Error)
 		}
 	}
+}
+
+func TestACarriedMigrationKeepsItsMeaning(t *testing.T) {
+	m, f := Migration{"1", `CREATE TABLE t AS SELECT "cash" AS n`}, startFleet(t)
+	f.create("imported", table)
+	must(f.Adopt(t.Context(), Adoption{"imported", []Mark{{m.Name, m.checksum()}}}))
+	must(0, f.submit(m.Name, m.SQL))
+	f.work()
+	f.create("new", noTable)
+	var broken error
+	if f.work().Failed > 0 {
+		broken = refusal(f.refusal("new"))
+	}
+	knownbug.Expect(t, "carried-migrations-leave-new-databases-empty", broken)
 }

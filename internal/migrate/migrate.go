@@ -343,7 +343,7 @@ func (m *Migrator) visitAll(ctx context.Context, h history, entries []directory.
 	}
 	err := visits.Wait()
 	// They may have used up each other's time.
-	timedOut := func(i int) bool { return entries[i].Schema.Refusal == sqlite.ErrTimeLimit.Message }
+	timedOut := func(i int) bool { return entries[i].Schema.Refusal == sqlite.ErrTimeLimit.Error() }
 	for i, inARow := 0, 0; len(entries) > 1 && i < len(entries) && inARow < maxLoneTimeouts; i++ {
 		if !timedOut(i) {
 			continue

@@ -218,7 +218,7 @@ func (s *script) add(next statement, actions sqlite.Actions, byTool bool) {
 	s.body.Steps = append(s.body.Steps, step)
 	s.hasPragma = s.hasPragma || strings.HasPrefix(next.outline, "PRAGMA")
 	s.body.ChecksKeys = s.body.ChecksKeys || changesRows.MatchString(next.outline) ||
-		dropsKey.MatchString(next.outline) || altersColumn.MatchString(next.outline) ||
+		dropsKey.MatchString(next.outline) || renamesTable.MatchString(next.outline) || altersColumn.MatchString(next.outline) ||
 		strings.HasPrefix(next.outline, "ALTER") && sqltext.HasKeyword(next.sql, "REFERENCES")
 }
 

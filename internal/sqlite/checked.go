@@ -35,6 +35,7 @@ func (k checked) Atomically(work func() error) error { return k.c.atomically(wor
 func (k checked) Redefine()                          { k.c.redefine() }
 func (k checked) Option(o schema.Option) bool        { return k.c.option(schemaOptions[o]) }
 func (k checked) Autocommit() bool                   { return k.c.Autocommit() }
+func (k checked) IsNewSQL() bool                     { return k.c.guard.minds(k.c.access) }
 func (k checked) Rollback()                          { k.c.Rollback() }
 func (k checked) StartClock(limit time.Duration)     { k.c.StartClock(limit) }
 func (k checked) Interrupt()                         { k.c.Interrupt() }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
@@ -68,13 +69,23 @@ func (c migrating) run(args []Value) (err error) {
 			return err
 		}
 	}
+	lax, err := c.takingStrings()
+	if err != nil {
+		return err
+	}
 	for _, step := range m.Steps {
 		if err := c.runStep(step); err != nil {
 			return atLine(err, step.Line)
 		}
 	}
-	if !m.ChecksKeys {
-		return nil
+	now, err := c.takingStrings()
+	for name, cause := range now {
+		if lax[name] == nil {
+			return &Error{Code: cause.Code, Message: fmt.Sprintf("after it, in %.80s: %s", name, cause.Message)}
+		}
+	}
+	if err != nil || !m.ChecksKeys {
+		return err
 	}
 	after, err := c.Schema().Violations()
 	if err != nil {
@@ -82,6 +93,29 @@ func (c migrating) run(args []Value) (err error) {
 	}
 	// This clears SQLite's own count, which has missed the statements that ran without foreign keys.
 	return cmp.Or(after.Beyond(before), c.runAll("PRAGMA defer_foreign_keys = OFF"))
+}
+
+// takingStrings returns the views and triggers that take a quoted name for a string. A file may make one ahead
+// of its columns, or take those away, so they are judged at its end.
+func (c migrating) takingStrings() (map[string]*Error, error) {
+	found := map[string]*Error{}
+	objects, err := c.Schema().Objects()
+	for _, o := range objects {
+		if !schema.HasLateNames(o.SQL) {
+			continue
+		}
+		err := c.Schema().CompileUses(o)
+		compiled := err == nil
+		if compiled && c.c.took_string != 0 {
+			err = refuseString(c.Conn, o.SQL, func(sql string) error { return schema.TryInPlaceOf(c.Schema(), o, sql) })
+		}
+		if e, ok := err.(*Error); err != nil && (!ok || e.Code != result.CodeError) {
+			return nil, err
+		} else if ok && compiled {
+			found[o.Name] = e
+		}
+	}
+	return found, err
 }
 
 // atLine leaves alone the errors that callers compare.
@@ -148,7 +182,7 @@ func (c migrating) execEitherWay(sql string) error {
 		if err := counting(true); err != nil || rows == c.Changes() {
 			return err
 		}
-		withKeys, err = c.Schema().References()
+		withKeys, err = c.Schema().References(sql)
 		c.c.last_rowid, c.c.changes, c.c.total_changes = rowid, changes, total
 		return cmp.Or(err, errIndirect)
 	})
@@ -161,9 +195,9 @@ func (c migrating) execEitherWay(sql string) error {
 	if err := counting(false); err != nil {
 		return err
 	}
-	without, err := c.Schema().References()
-	if key := withKeys.Difference(without); err == nil && (key != "" || rows != rowsWithKeys) {
-		return schema.UnaskedAction(cmp.Or(key, "a foreign key"))
+	without, err := c.Schema().References(sql)
+	if err == nil && (rows != rowsWithKeys || !maps.Equal(withKeys, without)) {
+		return schema.UnaskedActionIn(c.Schema(), sql)
 	}
 	return err
 }

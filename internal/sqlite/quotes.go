@@ -39,6 +39,7 @@ func (s *Stmt) checkDefinedQuotes() (err error) {
 	case !c.guard.minds(c.access):
 	case s.dropped != "":
 		c.guard.quotes.dropped, err = c.Schema().QuotedStrings(s.dropped)
+	case c.guard.quotes.migrating && s.altered == "" && s.alteration == nil: // see migrating.takingStrings
 	case s.lateNames != "":
 		err = refuseString(c, s.lateNames, c.Schema().TryDefinition)
 	}

@@ -44,7 +44,7 @@ func TestStoredDefinitionsKeepTheirQuotedStrings(t *testing.T) {
 	c := open(t, new(memFile))
 	const table, index = ` (status CHECK (status IN ("open", "paid")))`, `CREATE INDEX i ON t (status) WHERE status != "void"`
 	c.SetAccess(System)
-	run(t, c, "CREATE TABLE t"+table, index, "CREATE TABLE log (what)", `CREATE VIEW v AS SELECT what || "!" AS what FROM log`,
+	run(t, c, "CREATE TABLE t"+table, index, "CREATE TABLE log (what CHECK (json_array(what) NOT NULL))", `CREATE VIEW v AS SELECT what || "!" AS what FROM log`,
 		`CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log VALUES ("added"); END`)
 	c.SetAccess(ReadWrite)
 	expect(t, c, `INSERT INTO "t" ("status") VALUES ('open'); SELECT "what" = 'added!' FROM "v"`, "1")

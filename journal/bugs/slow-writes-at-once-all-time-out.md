@@ -4,7 +4,7 @@ Status: open
 
 **Found by.** The tester of overload.
 
-**How it shows.** Ten writes of 6 s each all failed after 30 s. So did a migration of 4 s on 16 databases, which were recorded as failed (migration-times-itself-out). Long writes with `REGEXP` or many rows held a neighbour's small ones up for seconds (long-writes-in-go-hold-up-small-ones).
+**How it shows.** Ten writes of 6 s each all failed after 30 s. Long writes with `REGEXP` or many rows held a neighbour's small ones up for seconds (long-writes-in-go-hold-up-small-ones).
 
 **Cause.** Any number of long writes run at once, and their limit is wall time.
 

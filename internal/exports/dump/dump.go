@@ -31,6 +31,7 @@ type Dump struct {
 	text *bufio.Reader
 	// crlf says that its lines end as on Windows. Those inside its strings were then converted too.
 	crlf      bool
+	hasRowIDs bool // an INSERT has named one
 	committed bool // nothing but settings has followed the last COMMIT so far
 }
 
@@ -144,6 +145,9 @@ var unneeded = regexp.MustCompile(`^no such table: sqlite_(sequence|stat4)$`)
 // ownTable matches the refusal to create a table that SQLite makes when it needs it. .schema lists those.
 var ownTable = regexp.MustCompile(`^object name reserved for internal use: sqlite_(sequence|stat[14])$`)
 
+// namesRowID matches the outline of an INSERT by .dump --preserve-rowids or .recover.
+var namesRowID = regexp.MustCompile(`^INSERT (OR IGNORE )?INTO [^ ]+ \( (ROWID|_ROWID_|OID)\b`)
+
 func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 	if d.crlf {
 		sql = strings.ReplaceAll(sql, "\r\n", "\n")
@@ -156,6 +160,7 @@ func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 	case sqlite.Outline(sql, 1)[0] != "PRAGMA":
 		d.committed = sqlite.VerbOf([]byte(sql)) == sqlite.Commit
 	}
+	d.hasRowIDs = d.hasRowIDs || namesRowID.MatchString(strings.Join(sqlite.Outline(sql, 7), " "))
 	_, err := conn.Exec(sql, nil)
 	if err == nil || ownTable.MatchString(err.Error()) {
 		return nil

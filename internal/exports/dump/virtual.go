@@ -76,7 +76,10 @@ func (r *Replay) checkIndex(ctx context.Context, o object) error {
 
 // CheckRowIDs is for a file that [Dump.Load] has made. A dump gives new rowids to a table that has no column
 // for them, and a full-text index that has kept the old ones would find the wrong rows.
-func CheckRowIDs(ctx context.Context, path string) (err error) {
+func (d *Dump) CheckRowIDs(ctx context.Context, path string) (err error) {
+	if d.hasRowIDs {
+		return nil
+	}
 	r, err := open(ctx, path)
 	if err != nil {
 		return err
@@ -91,7 +94,8 @@ func CheckRowIDs(ctx context.Context, path string) (err error) {
 		err := r.db.QueryRowContext(ctx, `SELECT EXISTS (SELECT 1 FROM pragma_table_list(?1) WHERE type = 'table' AND NOT wr)
 			AND (EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk')
 				OR NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE pk))
-			AND NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE name = ?2 COLLATE NOCASE)`,
+			AND NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE name = ?2 COLLATE NOCASE)
+			OR EXISTS (SELECT 1 FROM sqlite_schema WHERE type = 'view' AND name = ?1 COLLATE NOCASE AND sql LIKE '%rowid%')`,
 			content, schema.ContentRowIDOf(o.sql)).Scan(&renumbered)
 		if err != nil {
 			return err

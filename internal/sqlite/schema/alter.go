@@ -84,6 +84,9 @@ func (c DB) AlterColumn(a *Alteration) error {
 			return a.errorf(result.CodeError, "its definition cannot be read; rebuild the table")
 		}
 		after := definitions[i].Replace(before, a.definition)
+		if err := c.checkChecks(after); err != nil && c.checkChecks(before) == nil {
+			return err
+		}
 		was, err := c.shapeOf(before, a.table, i)
 		if err != nil {
 			return err

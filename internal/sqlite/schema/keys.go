@@ -1,8 +1,8 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -56,27 +56,47 @@ func (c DB) eachReference(k wholeKey, condition string, visit func(hash uint64))
 // References has a digest of the values of each foreign key that has an action.
 type References map[string]uint64
 
-// References reads every table that has such a key.
-func (c DB) References() (References, error) {
-	digests := References{}
-	keys, err := c.wholeKeys()
-	for _, k := range keys {
-		if name := k.String(); err == nil && k.acts() {
-			digests[name] += 0
-			err = c.eachReference(k, "1", func(hash uint64) { digests[name] += hash })
+// actingKeysIn returns the keys that have an action, of the tables that a statement opens.
+func actingKeysIn(c DB, sql string, foreignKeys bool) ([]wholeKey, error) {
+	p, err := c.explain(sql, foreignKeys)
+	if err != nil {
+		return nil, err
+	}
+	opened := map[string]bool{}
+	if err := c.Query("SELECT rootpage, tbl_name FROM sqlite_schema", func(row result.Row) {
+		if slices.Contains(p.roots, row.Column(0).Int) {
+			opened[sqltext.Upper(row.Text(1))] = true
 		}
+	}); err != nil {
+		return nil, err
+	}
+	keys, err := c.wholeKeys()
+	return slices.DeleteFunc(keys, func(k wholeKey) bool {
+		return !k.acts() || !opened[sqltext.Upper(k.child)] || foreignKeys && !opened[sqltext.Upper(k.parent())]
+	}), err
+}
+
+// References reads the tables that a statement opens even without foreign keys. Only there can its triggers
+// make up for the rows that an action has changed.
+func (c DB) References(sql string) (References, error) {
+	digests := References{}
+	keys, err := actingKeysIn(c, sql, false)
+	for i := 0; err == nil && i < len(keys); i++ {
+		name := keys[i].String()
+		digests[name] += 0
+		err = c.eachReference(keys[i], "1", func(hash uint64) { digests[name] += hash })
 	}
 	return digests, err
 }
 
-// Difference names a key that has other values in other, which is of the same schema.
-func (r References) Difference(other References) string {
-	for _, name := range slices.Sorted(maps.Keys(r)) {
-		if r[name] != other[name] {
-			return name
-		}
+// UnaskedActionIn is the error for a statement that has set off an action.
+func UnaskedActionIn(c DB, sql string) error {
+	keys, err := actingKeysIn(c, sql, true)
+	var names []string
+	for _, k := range keys[:min(len(keys), 3)] {
+		names = append(names, k.String())
 	}
-	return ""
+	return cmp.Or(err, UnaskedAction(strings.Join(names, " or ")))
 }
 
 // UnaskedAction is the error for a migration that has not said what becomes of a key's action.
@@ -89,14 +109,17 @@ func UnaskedAction(key string) error {
 
 // A program is what EXPLAIN shows of a statement.
 type program struct {
-	calls   int  // of triggers and actions
-	removes bool // a row, or an entry of an index, as any change to a parent's key does
+	calls   int     // of triggers and actions
+	roots   []int64 // of the tables and indexes that it opens
+	removes bool    // a row, or an entry of an index, as any change to a parent's key does
 }
 
 func (c DB) explain(sql string, foreignKeys bool) (p program, err error) {
 	defer c.SetOption(EnforceForeignKeys, foreignKeys)()
 	err = c.Query("EXPLAIN "+sql, func(row result.Row) {
 		switch string(row.Column(1).Bytes) {
+		case "OpenRead", "OpenWrite", "ReopenIdx":
+			p.roots = append(p.roots, row.Column(3).Int)
 		case "Program":
 			p.calls++
 		case "Delete", "IdxDelete", "Clear":

@@ -68,7 +68,7 @@ func (c DB) TryDefinition(sql string) error {
 		}
 		after, err := c.Objects()
 		if err == nil && len(after) > len(before) {
-			err = c.compileUses(after[len(after)-1])
+			err = c.CompileUses(after[len(after)-1])
 		}
 		return cmp.Or(err, errTried)
 	})
@@ -78,8 +78,8 @@ func (c DB) TryDefinition(sql string) error {
 	return err
 }
 
-// compileUses is for a view or a trigger.
-func (c DB) compileUses(o Object) error {
+// CompileUses is for a view or a trigger.
+func (c DB) CompileUses(o Object) error {
 	table := "main." + sqltext.Quoted(o.Table)
 	for w := sqltext.Words(o.SQL); o.Type == "trigger" && len(w) > 0; w.Next() {
 		switch {
@@ -102,4 +102,18 @@ func (c DB) compileUses(o Object) error {
 		}
 	}
 	return c.Compile("SELECT * FROM " + table)
+}
+
+// TryInPlaceOf is TryDefinition for another text of a view or a trigger.
+func TryInPlaceOf(c DB, o Object, sql string) error {
+	err := c.Atomically(func() error {
+		if err := c.runAll("DROP " + o.Type + " main." + sqltext.Quoted(o.Name)); err != nil {
+			return err
+		}
+		return cmp.Or(c.TryDefinition(sql), errTried)
+	})
+	if err == errTried {
+		return nil
+	}
+	return err
 }

@@ -34,6 +34,8 @@ type Conn interface {
 	// Scratch runs a CREATE TABLE in the sandbox of an empty database.
 	Scratch(sql string) (_ DB, close func(), _ error)
 
+	// IsNewSQL is false for SQL that must run as it always has, such as that of an accepted migration.
+	IsNewSQL() bool
 	Autocommit() bool
 	Rollback()
 	StartClock(time.Duration)

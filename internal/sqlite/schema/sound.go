@@ -66,7 +66,7 @@ func (c DB) checkCreatable(table, was string) error {
 	if sql == "" { // the table itself was renamed
 		return err
 	}
-	if err := checkChecks(sql); err != nil && checkChecks(was) == nil {
+	if err := c.checkChecks(sql); err != nil && c.checkChecks(was) == nil {
 		return err
 	}
 	if err = c.tryCreating(sql); err != nil && c.tryCreating(was) != nil {

@@ -96,7 +96,10 @@ func checkSubtypes(table string, indexes ...string) error {
 }
 
 // checkChecks fails if one of a table's CHECKs could see the subtype of a column, and so pass a row that breaks it once stored.
-func checkChecks(table string) error {
+func (c DB) checkChecks(table string) error {
+	if !c.IsNewSQL() {
+		return nil
+	}
 	var expressions []string
 	for _, check := range sqltext.Clauses(table, "CHECK") {
 		expressions = append(expressions, check.Of(table))
@@ -218,7 +221,7 @@ func (t indexedTable) exposed(sql string) (function, column string) {
 // whether that is an index that reads staleColumns.
 func (c DB) CheckCreation(table, sql string) (readsStale bool, _ error) {
 	if w := sqltext.Words(sql); w.Take("CREATE") && w.Take("TABLE") {
-		return false, cmp.Or(checkSubtypes(sql), checkChecks(sql), checkEditedJSON(sql, indexesAndKeys(Object{SQL: sql}, nil)))
+		return false, cmp.Or(checkSubtypes(sql), c.checkChecks(sql), checkEditedJSON(sql, indexesAndKeys(Object{SQL: sql}, nil)))
 	}
 	if shadow, err := c.IsShadow(table); shadow || err != nil { // whose REPLACEs a UNIQUE one would lead astray
 		return false, cmp.Or[error](err, &result.Error{Code: result.CodeError, Message: "table " + table + " may not be indexed"})
