@@ -89,6 +89,9 @@ func TestALargeWriteThatFailsLeavesOnlyWhatItsCallCommitted(t *testing.T) {
 	const small = "UPDATE big SET n = n + 1 WHERE id = 1"
 	h.expect("ok SQLITE_CONSTRAINT ok ok", small, "UPDATE big SET n = 5 + id / 300", small, closeStream)
 	h.expect("ok ok ok ok", small, "BEGIN", updateLarge, "ROLLBACK")
+	closes := h.client()
+	closes.expect("ok ok", "BEGIN", updateLarge)
+	closes.expect("ok", closeStream)
 	h.expectLarge(30003)
 
 	// A transaction that follows a large commit in its call is lost with the connection.

@@ -357,6 +357,13 @@ func TestAnErrorSaysIfItsStatementCommittedAnything(t *testing.T) {
 	}
 	h.expect("1,2,3", all)
 
+	// The second step's error also speaks of the first.
+	reply := <-h.submit(Call{Kind: Cursor, Body: []byte(`{"batch":{"steps":[` +
+		`{"stmt":{"sql":"INSERT INTO v VALUES (abs(random()))"}},{"stmt":{"sql":"INSERT INTO v VALUES (9)"}}]}}`)})
+	if strings.Count(string(reply.Body), mark) != 2 {
+		t.Errorf("got %s", reply.Body)
+	}
+
 	const steps = `{"steps":[{"stmt":{"sql":"INSERT INTO v VALUES (9)"}},` +
 		`{"stmt":{"sql":"INSERT INTO v VALUES (abs(random()))"}}]}`
 	for kind, bodies := range map[Kind][][]byte{

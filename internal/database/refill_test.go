@@ -27,6 +27,7 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{"BEGIN;" + off + copies + "DELETE FROM p WHERE id IN (SELECT id FROM x);" + fill + "END", refused},
 			{"BEGIN;" + off + copies + "INSERT OR REPLACE INTO p SELECT * FROM x; END", refused},
 			{off + "|" + empty, inVain},
+			{off + copies + "|" + empty, inVain},
 			{off + "|" + copies + "|!" + empty, inVain},
 			{off + "|BEGIN;" + empty + fill + "COMMIT", inVain},
 			{"BEGIN;" + off + copies + "COMMIT|" + empty, inVain},

@@ -101,13 +101,17 @@ func TestOldNodesCanStillBeAskedAboutATransactionInDoubt(t *testing.T) {
 }
 
 func TestAPragmaThatOneCallHasUsedIsNotMissedByTheNext(t *testing.T) {
-	h := newFamily(t, "CASCADE")
-	h.expect("ok ok", sequence("PRAGMA foreign_keys = OFF; UPDATE p SET name = 'b'"), closeStream)
-	var broken error
-	if c := h.client(); c.read(c.send("DELETE FROM p", "SELECT count(*) FROM c")) == "ok 0" {
-		broken = errors.New("the children are gone")
+	for rest, told := range map[string]string{"; UPDATE p SET name = 'b'": "ok", "": "SQLITE_MISUSE"} {
+		t.Run(told, func(t *testing.T) {
+			h := newFamily(t, "CASCADE")
+			h.expect(told+" ok", sequence("PRAGMA foreign_keys = OFF"+rest), closeStream)
+			var broken error
+			if c := h.client(); c.read(c.send("DELETE FROM p", "SELECT count(*) FROM c")) == "ok 0" {
+				broken = errors.New("the children are gone")
+			}
+			knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
+		})
 	}
-	knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
 }
 
 func TestNoWriteJoinsAScriptWithoutItsCommit(t *testing.T) {

@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** The client has ended the stream in between. The first call is also how every dump is loaded, and the second how every cascade is asked for, so neither can be refused.
 
+**So it is if the PRAGMA was refused, and the program goes on regardless.** There 0.1.0 refused a `DELETE` of all rows, so that is a regression. Left to try: let the refusal arm that guard for ten minutes.
+
 **Test.** `TestAPragmaThatOneCallHasUsedIsNotMissedByTheNext`, which is expected to fail.

@@ -418,7 +418,9 @@ func differ(script []request, want, got []string) string {
 	}
 	got = append(got, make([]string, len(want))...)
 	for i := range want {
-		got[i] = strings.TrimSuffix(got[i], "; the statements before it have committed")
+		if strings.HasSuffix(want[i], partly) && got[i]+partly == want[i] {
+			continue // those statements may have changed nothing
+		}
 		if got[i] != want[i] && (want[i] != anyError || !strings.HasPrefix(got[i], "error ")) {
 			return fmt.Sprintf("%s gives %.300q, and in SQLite %.300q, after %s",
 				steps[i], got[i], want[i], strings.Join(steps[:i], "; "))
@@ -427,7 +429,7 @@ func differ(script []request, want, got []string) string {
 	return ""
 }
 
-const anyError = "any error"
+const anyError, partly = "any error", "; the statements before it have committed"
 
 // A stock is one connection of stock SQLite, with the differences that docs/clients.md names: a transaction
 // whose COMMIT or script fails is rolled back, and after any rollback that the client did not ask for, its
@@ -466,12 +468,15 @@ func (db *stock) run(script []request) (answers []string, err error) {
 		case "get_autocommit":
 			answers = append(answers, fmt.Sprint(db.AutoCommit() && !db.lost))
 		case "sequence":
-			answer := render(statement{}, &stepResult{}, nil)
+			answer, committed := render(statement{}, &stepResult{}, nil), false
 			for _, s := range r.steps {
 				if out, succeeded := db.step(s, r); !succeeded {
-					answer, failed = out, true
+					if answer, failed = out, true; committed && out != anyError {
+						answer += partly
+					}
 					break
 				}
+				committed = committed || db.AutoCommit() && wordOf(s) != "ROLLBACK" && !strings.HasPrefix(s.sql, "SELECT")
 			}
 			answers = append(answers, answer)
 		default:
