@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -124,6 +125,10 @@ func compareWithStock(t *testing.T, seed uint64) {
 		if writer == nil && rng.IntN(30) == 0 {
 			h.depose(multiraft.ErrNotApplied, false)
 		}
+		// An OFF inside a transaction must have no effect. The ON ends the guard of refills, which SQLite lacks.
+		if at := slices.Index(call, "PRAGMA foreign_keys = 0"); at >= 0 && !w.conn.AutoCommit() {
+			call = slices.Insert(call, at+1, "PRAGMA foreign_keys", "PRAGMA foreign_keys = 1")
+		}
 		want := w.askStock(call)
 		if w.failed && !mayWrite {
 			w.call.Key = "" // or its error would wait for the writer, to be recorded
@@ -214,10 +219,7 @@ func (w *twin) askStock(call []string) string {
 	}
 	var answers []string
 	refused := false
-	for i, sql := range call {
-		if sql == "PRAGMA foreign_keys = 0" && !w.conn.AutoCommit() {
-			call[i] = "PRAGMA foreign_keys = 1" // which does as little, and does not arm the guard of refills
-		}
+	for _, sql := range call {
 		answer, verb := "ok", strings.Fields(sql)[0]
 		switch {
 		case sql == closeStream:
