@@ -47,7 +47,7 @@ func (a *Archive) keys(ctx context.Context) (names []string, last int, _ error) 
 
 func (a *Archive) readKey(ctx context.Context, secret *auth.Secret) (keyDocument, error) {
 	doc, err := a.readKeyAt(ctx, keyName, secret)
-	if !errors.Is(err, ErrKey) {
+	if !errors.Is(err, ErrKey) && !errors.Is(err, store.ErrRefused) { // as some stores answer for a missing object
 		return doc, err
 	}
 	names, _, unlisted := a.keys(ctx)

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,4 +38,25 @@ func TestOnlyTheNewSecretOpensAnArchiveAfterARekey(t *testing.T) {
 		}
 		old = next
 	}
+}
+
+// A secretive store refuses to say that an object is missing.
+type secretive struct{ store.Store }
+
+func (s secretive) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	r, err := s.Store.Get(ctx, key, offset, length)
+	if errors.Is(err, store.ErrNotFound) {
+		err = store.ErrRefused
+	}
+	return r, err
+}
+
+func TestARekeyedArchiveOpensInAStoreThatRefusesMissingObjects(t *testing.T) {
+	bucket, err := store.Parse("file://" + t.TempDir())
+	must(t, err)
+	a, err := Create(t.Context(), bucket, nil)
+	must(t, err)
+	a.store = secretive{a.store}
+	must(t, a.Rekey(t.Context(), nil))
+	must(t, a.CheckKey(t.Context(), nil))
 }

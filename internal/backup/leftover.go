@@ -97,6 +97,16 @@ func (s *Spool) LeftoverBytes() (size int64) {
 	return size
 }
 
+// EarlierRuns returns the number of the last pack that each earlier process has left in the spool.
+func (s *Spool) EarlierRuns() map[string]uint64 {
+	last := map[string]uint64{}
+	packs, _ := s.leftovers()
+	for _, p := range packs {
+		last[p.Run] = max(last[p.Run], p.Seq)
+	}
+	return last
+}
+
 // SendLeftovers uploads what is sound of those that the archive lacks, and drops them all. It may be repeated.
 func (s *Spool) SendLeftovers(ctx context.Context) error {
 	packs, err := s.leftovers()

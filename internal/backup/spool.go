@@ -159,6 +159,11 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	if err := g.Wait(); err != nil {
 		return err
 	}
+	return s.Withdraw(ctx, packs)
+}
+
+// Withdraw deletes some packs that have been regrouped from the archive.
+func (s *Spool) Withdraw(ctx context.Context, packs []*Pack) error {
 	for _, p := range packs {
 		if err := s.archive.delete(ctx, append(p.markers(), p.Key())...); err != nil {
 			return err

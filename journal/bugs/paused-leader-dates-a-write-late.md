@@ -3,7 +3,7 @@
 Status: fixed
 
 **How it showed.** `backup.TestEveryMomentCanBeRestoredDespiteFaults` failed once on a busy machine: a fork was refused for a wrong clock, though all nodes had the same.
-By the code, after a pause of under two seconds the fork would have lacked the successor's writes without a word.
+By the code, after a pause of under two seconds the fork would have lacked the successor's writes without a word. Another run had a fork that was one row short, which was not traced.
 
 **Cause.** A change was dated when its leader learned of the commit. One that wakes from a pause reads its followers' old acknowledgements first.
 

@@ -188,6 +188,10 @@ type tidier struct {
 	*Saver
 	unmarked  map[string]time.Time // since when it has seen packs without a marker
 	witnessed [2]*backup.Pack      // the first and the last that it has given a witness
+	// earlier has the last pack of each of the node's earlier runs, by its spool and its first listing.
+	earlier   map[string]uint64
+	listed    bool
+	regrouped uint64 // the last such pack of this run
 }
 
 // tidy watches the packs that are in the archive, and regroups them.
@@ -240,14 +244,19 @@ func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 	s.mu.Lock()
 	packs, uploaded := s.packs, s.uploaded
 	s.mu.Unlock()
-	view, err := packs.View(ctx, time.Now())
+	view, err := s.viewWithoutLate(ctx, packs)
 	if err != nil {
 		return nil, err
 	}
+	first := !s.listed
+	s.listed = true
 	sound := map[string]int64{}
 	for _, p := range view.Packs {
-		if p.Node == s.o.Node && !s.archive.WrotePack(p) && p.Time > s.started.UnixMicro() {
-			return nil, s.declareConflict(fmt.Errorf("another node named %s writes to it", p.Node))
+		if p.Node == s.o.Node && !s.archive.WrotePack(p) && p.Seq > s.earlier[p.Run] {
+			if !first && p.Time > s.started.UnixMicro() { // or else it is the last upload of a process that has ended
+				return nil, s.declareConflict(fmt.Errorf("another node named %s writes to it", p.Node))
+			}
+			s.earlier[p.Run] = p.Seq
 		}
 		if p.Damage == nil {
 			sound[p.Key()] = p.Size
@@ -271,6 +280,24 @@ func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 		s.doubt, s.missing = view.Doubt, len(view.Missing)
 	})
 	return view, s.tendMarkers(ctx, view)
+}
+
+// viewWithoutLate first deletes the uploads that the node had given up and repeated, and that have landed after their
+// regrouping. The numbers after them would look like a loss.
+func (s *tidier) viewWithoutLate(ctx context.Context, packs *backup.Packs) (*backup.PackView, error) {
+	view, err := packs.View(ctx, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	late := slices.DeleteFunc(slices.Clone(view.Packs), func(p *backup.Pack) bool {
+		return !s.archive.WrotePack(p) || p.Seq > s.regrouped
+	})
+	if len(late) == 0 {
+		return view, nil
+	} else if err := s.spool.Withdraw(ctx, late); err != nil {
+		return nil, err
+	}
+	return packs.View(ctx, time.Now())
 }
 
 // tendMarkers has a steward mark the packs whose node died before it could, or whose marker is lost.
@@ -316,6 +343,7 @@ func (s *tidier) regroup(ctx context.Context, view *backup.PackView) error {
 	}
 	for _, p := range own {
 		s.spool.Drop(p)
+		s.regrouped = p.Seq
 	}
 	s.update(func() {
 		s.uploaded = slices.Clone(s.uploaded[len(own):])

@@ -208,8 +208,8 @@ func (s *Saver) Run(ctx context.Context) {
 			return
 		}
 	}
+	go (&tidier{Saver: s, earlier: s.spool.EarlierRuns()}).tidy(ctx) // before those are sent and dropped
 	go s.uploadPacks(lasting)
-	go (&tidier{Saver: s}).tidy(ctx)
 	go s.readBack(ctx)
 	go s.readBackDeleted(ctx)
 	go s.tendRemains(ctx)
