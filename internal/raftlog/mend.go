@@ -18,6 +18,9 @@ import (
 // mendBudget is how many bytes one Open may hash for that: a few seconds' worth.
 const mendBudget = 32 << 30
 
+// maxMendedLast keeps the search short after a power loss, which tears the last batch far more often than it rots.
+const maxMendedLast = 4 * blockSize
+
 // flipUntil leaves the one bit of b flipped with which ok holds, and reports whether there is one.
 func flipUntil(b []byte, ok func() bool) bool {
 	for bit := range 8 * len(b) {
@@ -62,8 +65,8 @@ func (s *segments) mendOutline(b []byte, d *decoder, entries []entryRef, hash ui
 }
 
 // mend returns the batch at pos, which is not as it was written, if all can be had of it but the data of some
-// entries. It notes those. Otherwise the records are nil.
-func (r *recovery) mend(pos int64) (h header, records []byte, _ error) {
+// entries. It notes those. Otherwise the records are nil. The last may be torn, and so must come out whole.
+func (r *recovery) mend(pos int64, last bool) (h header, records []byte, _ error) {
 	files := r.log.segments
 	b, err := r.scan.peek(pos, headerSize)
 	if err != nil {
@@ -74,6 +77,9 @@ func (r *recovery) mend(pos int64) (h header, records []byte, _ error) {
 		if h = mendHeader(b, pos, files.id); h.length == 0 {
 			return h, nil, nil
 		}
+	}
+	if last && intact && h.length > maxMendedLast {
+		return h, nil, nil
 	}
 	if b, err = r.scan.peek(pos, h.length); err != nil {
 		return h, nil, err
@@ -90,6 +96,9 @@ func (r *recovery) mend(pos int64) (h header, records []byte, _ error) {
 	accounted := xxh3.Hash(records) == h.hash
 	for _, e := range d.seen {
 		if !e.intact(stored, start) {
+			if last {
+				return h, nil, nil
+			}
 			r.rotten[e.pos], accounted = true, true
 		}
 	}

@@ -84,3 +84,18 @@ func TestBasesNeverFillTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlippedBitInTheLastBatchIsNoTornWrite(t *testing.T) {
+	mem := newMem()
+	l := must(Open(mem, "log", tiny))
+	l.SetMeta("key", []byte("value"))
+	length := int64(l.Buffered())
+	check(l.flush())
+	for bit := range 8 * length {
+		mem := mem.Clone()
+		check(mem.FlipBit(l.segments.path(0), bit))
+		if got := must(Open(mem, "log", tiny)); string(got.Meta("key")) != "value" || got.Survived() == nil {
+			t.Fatalf("bit %d leaves %q, after %v", bit, got.Meta("key"), got.Survived())
+		}
+	}
+}

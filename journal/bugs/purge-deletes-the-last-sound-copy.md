@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** A purge first has two files in service read, and the removal of a dead node one of each database. That is the scrub, ahead of its turn. Unlike `db verify` it reads past the page cache,
 wakes no group and writes nothing, so it works on the full disks for which one purges.
+At first a node of 0.1.0, which lacks the call, counted as damaged, so that no dead node could be removed during an upgrade. The tester of these fixes found that.
+Its status now counts, as before (`simulation.TestADeadNodeIsRemovedDuringAnUpgrade`).
 
 **Test.** `simulation.TestNoCopyIsPurgedWhileOnlyOneOtherIsSound` and `elastic.TestTheOnlySoundReplicaIsNotRemoved`.
 

@@ -45,7 +45,7 @@ func (p *Peers) writeFailure(w http.ResponseWriter, f failure) {
 
 func (p *Peers) readError(node string, resp *http.Response) error {
 	if resp.StatusCode == http.StatusNotFound {
-		return fmt.Errorf("%s is %w: it is starting, or of another version", node, ErrUnreachable)
+		return fmt.Errorf("%s is %w: %w", node, ErrUnreachable, ErrNotServed)
 	}
 	f := new(failure)
 	if err := readJSON(resp.Body, f); err != nil || resp.StatusCode != http.StatusConflict {

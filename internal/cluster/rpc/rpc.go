@@ -23,6 +23,8 @@ import (
 var (
 	// ErrUnreachable is proof that a call was not delivered.
 	ErrUnreachable = errors.New("unreachable")
+	// ErrNotServed comes with that from a node which runs, and does not know the call.
+	ErrNotServed = errors.New("it is starting, or of another version")
 	// ErrBroken reports a call that may have been carried out.
 	ErrBroken = errors.New("no answer")
 )

@@ -436,3 +436,16 @@ func TestASplitWhoseHeirIsLostStartsAgain(t *testing.T) {
 		w.killNamed(lost).rescueAll(lost, names)
 	})
 }
+
+func TestADeadNodeIsRemovedDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.fill(20)
+		w.settle()
+		p, dead := w.running(w.machines[0]), w.machines[4]
+		w.locked(func() { w.unknownCall = "/scrub" })
+		w.kill(dead)
+		time.Sleep(5 * time.Second)
+		must(t, p.node.Remove(p.ctx, dead.name, nil))
+	})
+}

@@ -42,6 +42,8 @@ const (
 
 // A world is the machines, their network, and the truth about every group.
 type world struct {
+	unknownCall string // no node serves it, as if they ran an earlier build
+
 	t        *testing.T
 	began    time.Time
 	founders int
@@ -467,6 +469,9 @@ func (p *process) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if !read(p, func() bool { return p.meets(to) }) && !p.roster.Exempts(r.URL.Path) {
 		return nil, &net.OpError{Op: "dial", Err: errors.New("refused")}
+	}
+	if read(p, func() bool { return w.unknownCall != "" && strings.HasSuffix(r.URL.Path, w.unknownCall) }) {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
 	}
 	if w.detain(to, r) {
 		work.Sleep(r.Context(), 10*time.Second)
