@@ -34,6 +34,18 @@ var ErrRevoked = errors.New("the token has been revoked")
 var ErrTooManyRevoked = errors.New("20,000 tokens that have yet to expire are revoked already; end " +
 	"this one with `flotilla db revoke`, or if it is an admin token by changing the secret")
 
+// Covers reports whether r revokes all that another does.
+func (r Revoked) Covers(other Revoked) bool {
+	if r.Through < other.Through || slices.Equal(r.IDs, other.IDs) {
+		return r.Through >= other.Through
+	}
+	own := slices.Sorted(slices.Values(r.IDs))
+	return !slices.ContainsFunc(other.IDs, func(id string) bool {
+		_, listed := slices.BinarySearch(own, id)
+		return !listed && expiryOf(id) > r.Through
+	})
+}
+
 // Union returns the tokens that either revokes.
 func (r Revoked) Union(other Revoked) Revoked {
 	ids := slices.Concat(r.IDs, other.IDs)

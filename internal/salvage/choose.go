@@ -165,7 +165,7 @@ func choose(all []candidate) candidate {
 		switch {
 		case c.Kind == AsFound && c.Index > best.Index:
 			best.fault(fmt.Errorf("%s has later writes, but no log that fits it", c.file()))
-		case best.Sound() && c.Sound() && best.differs(&c.Copy):
+		case best.Sound() && c.Sound() && best.tip().Differs(c.tip()):
 			return undecided("its copies have different histories, as after a disk was restored:", only(usable, same))
 		case best.Sound() && !c.Sound() && newer(c, best) > 0:
 			best.fault(fmt.Errorf("%s has a later log, but its copy is not sound", c.input.Name))

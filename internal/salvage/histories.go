@@ -23,10 +23,10 @@ type Membership struct {
 	CommitTerm uint64                 `json:"commit_term"`
 }
 
-// membership is that of the entry which the replay has reached.
-func (r *replay) membership() Membership {
+// membership takes the voters from one of the replica's configurations.
+func (r replica) membership(config membership.Config) Membership {
 	m := Membership{Replica: r.base.Replica, Voters: map[uint64]string{}, Commit: r.committed()}
-	for _, member := range r.config.Members {
+	for _, member := range config.Members {
 		if !member.Learner {
 			m.Voters[member.Replica] = member.Node
 		}
@@ -43,38 +43,42 @@ func (r *replay) membership() Membership {
 	return m
 }
 
-// withoutForks leaves out the copies of histories that were given up. One whose group has no other that is
-// intact stays, as a copy in doubt which says nothing of other groups.
+// withoutForks leaves out the forked copies that differ from an unmarked one. A disk marks all its copies, also
+// those of groups that never parted, so the others stay. They say nothing of other groups, and are in doubt
+// unless they continue every unmarked one.
 func withoutForks(reports []Report) {
-	living := map[uint64]bool{}
+	living := map[uint64][]membership.Tip{}
 	for _, r := range reports {
 		for _, c := range r.Copies {
-			living[c.Group] = living[c.Group] || !c.Forked && c.intact()
+			if !c.Forked && c.intact() {
+				living[c.Group] = append(living[c.Group], c.tip())
+			}
 		}
 	}
 	for i := range reports {
 		r := &reports[i]
 		r.Copies = slices.DeleteFunc(r.Copies, func(c Copy) bool {
-			return c.Forked && (living[c.Group] || c.Kind == Deleted || c.isSystem())
+			return c.Forked && (slices.ContainsFunc(living[c.Group], c.tip().Differs) || c.Kind == Deleted || c.isSystem())
 		})
 		for j := range r.Copies {
-			if c := &r.Copies[j]; c.Forked {
-				c.Origin = 0
-				c.fault(errors.New("it was set aside because its database had gone on with another history"))
+			c := &r.Copies[j]
+			if !c.Forked {
+				continue
+			}
+			strays := func(t membership.Tip) bool { return !c.tip().Continues(t) }
+			if c.Origin = 0; len(living[c.Group]) == 0 || slices.ContainsFunc(living[c.Group], strays) {
+				c.fault(errors.New("it was set aside because its database may have gone on with another history"))
 			}
 		}
 	}
 }
 
-// differs reports whether two sound copies of a group have committed different entries.
-func (c *Copy) differs(other *Copy) bool {
-	lineage := func(c *Copy) membership.Lineage {
-		return membership.Lineage{Rescue: c.Rescues, Terms: c.Membership.Terms}
+func (c *Copy) tip() membership.Tip {
+	m := c.Membership
+	return membership.Tip{
+		Lineage: membership.Lineage{Rescue: c.Rescues, Terms: m.Terms},
+		Commit:  m.Commit, CommitTerm: m.CommitTerm, Last: c.LastIndex, LastTerm: c.LastTerm,
 	}
-	excludes := func(a, b *Copy) bool {
-		return b.Membership.CommitTerm != 0 && lineage(a).Contradicts(lineage(b), b.Membership.Commit, b.Membership.CommitTerm)
-	}
-	return excludes(c, other) || excludes(other, c)
 }
 
 // checkMajority returns an error if the voters of which there is no sound copy may have committed a write alone.
@@ -82,7 +86,7 @@ func checkMajority(best candidate, all []candidate) error {
 	var missing []string
 	for replica, node := range best.Membership.Voters {
 		if !slices.ContainsFunc(all, func(c candidate) bool {
-			return c.Group == best.Group && c.Membership.Replica == replica && c.Sound()
+			return c.Group == best.Group && c.Membership.Replica == replica && c.Sound() && !c.Forked
 		}) {
 			missing = append(missing, node)
 		}

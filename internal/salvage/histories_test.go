@@ -42,9 +42,22 @@ func TestAHistoryThatWasGivenUpIsNeverPreferred(t *testing.T) {
 	living.commitIn(2)
 	chooseFrom(t, abandoned.node, living.node).want(false, map[string][]byte{})
 
-	dir := datadir.New(abandoned.mem, abandoned.pool)
-	check(dir.MarkRetired(datadir.Forked))
-	check(dir.FinishRetiring(time.Now()))
+	abandoned.retireAsForked()
 	chooseFrom(t, abandoned.node, living.node).want(false, map[string][]byte{"unverified/acme.db": living.content})
 	chooseFrom(t, abandoned.node, newNode(2)).want(false, map[string][]byte{"unverified/acme.db": abandoned.content})
+}
+
+func (n *node) retireAsForked() {
+	dir := datadir.New(n.mem, n.pool)
+	check(dir.MarkRetired(datadir.Forked))
+	check(dir.FinishRetiring(time.Now()))
+}
+
+func TestAForkedDisksCopyBeatsOneThatOnlyLags(t *testing.T) {
+	marked, lagging := replicaOfThree(1), replicaOfThree(2)
+	lagging.commitIn(2)
+	marked.commitIn(2)
+	marked.commitIn(3)
+	marked.retireAsForked()
+	chooseFrom(t, marked.node, lagging.node).want(false, map[string][]byte{"unverified/acme.db": marked.content})
 }

@@ -237,7 +237,7 @@ func (r *replay) build(c *Copy, source string, upTo uint64) error {
 	}
 	c.Index, c.Checksum, c.version = r.whole, verdict(found == want), found
 	c.Term, _ = r.stream.Term(r.whole)
-	c.Membership = r.membership()
+	c.Membership = r.membership(r.config)
 	switch {
 	case found == want && r.base.Damaged && !r.base.Forgone && source != "":
 		// It is not sound, but the log has replaced its bad pages, so it is as good as one that is mended.

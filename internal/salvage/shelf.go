@@ -58,6 +58,8 @@ func (s *Shelf) Describe(c multiraft.SetAsideCopy) (multiraft.Status, error) {
 		return status, err
 	}
 	status.Config, status.Unpublished, status.Damaged = r.base.Config, r.base.Unpublished, r.base.Damaged
+	m := r.membership(status.Config)
+	status.Config.Terms, status.Commit, status.CommitTerm = m.Terms, m.Commit, m.CommitTerm
 	status.LastIndex = r.stream.Last()
 	status.LastTerm, _ = r.stream.Term(status.LastIndex)
 	return status, nil

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // stopTruthfully stops a node. If it calls its files complete, they must be.
@@ -58,23 +60,50 @@ func TestStopBesideAReplacedFileIsNotClean(t *testing.T) {
 	})
 }
 
+// stopCTwice returns c's disk after the first stop, which lacks a write. c may then be given old files.
+func (s *scene) stopCTwice() (old *disk.Mem) {
+	for range 2 {
+		old = s.c.disk.Clone()
+		if s.c.process == nil {
+			s.c.boot()
+		}
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.awaitLevel(s.db)
+		s.shutDown(s.c)
+		s.awaitStop(s.c)
+	}
+	s.db.rotten[s.c.index] = true
+	s.lose(s.c, s.db)
+	return old
+}
+
+func TestStopBesideAFileThatWasPutBackAlone(t *testing.T) {
+	var broken error
+	performSeed(t, 0, func(s *scene) {
+		old := s.stopCTwice()
+		for _, name := range s.c.files(s.db.dir()) {
+			if earlier, err := disk.ReadFile(old, name); err == nil && strings.HasSuffix(name, ".db") {
+				content, err := disk.ReadFile(s.c.disk, name)
+				clear(content)
+				copy(content, earlier) // so its size stays
+				s.expect(errors.Join(err, disk.WriteFile(s.c.disk, name, content)), nil)
+			}
+		}
+		s.c.boot()
+		engine := s.c.process.engine
+		s.shutDown(s.c)
+		s.until("the stop", func() bool { return s.c.process == nil })
+		if engine.Unfinished() == nil && s.plainFile(s.c) != s.db.tip {
+			broken = errors.New("the stop is clean, and the file lacks a write")
+		}
+	})
+	knownbug.Expect(t, "stop-exits-0-beside-an-older-file-alone", broken)
+}
+
 func TestStopBesideAFileThatWasPutBackLeavesNoOldFile(t *testing.T) {
 	for _, life := range []time.Duration{0, 10 * time.Second} {
 		perform(t, func(s *scene) {
-			var old *disk.Mem
-			for range 2 {
-				old = s.c.disk.Clone()
-				if s.c.process == nil {
-					s.c.boot()
-				}
-				s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
-				s.awaitLevel(s.db)
-				s.shutDown(s.c)
-				s.awaitStop(s.c)
-			}
-			s.db.rotten[s.c.index] = true
-			s.lose(s.c, s.db)
-			s.exchange(s.c, datadir.Replicas, old)
+			s.exchange(s.c, datadir.Replicas, s.stopCTwice())
 			s.c.boot()
 			s.run(life)
 			s.stopTruthfully(s.c)

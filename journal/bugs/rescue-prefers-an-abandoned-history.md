@@ -9,7 +9,7 @@ none of twenty writes that the survivor had. Or it dropped a live database that 
 
 **Cause.** Copies were ordered by term and index, also across histories. And the file `deletions` outlived its disk's retirement.
 
-**Fix.** A forked copy is no source, no tombstone and no claim to a name. If nothing else is left, the rescue is refused and says how to choose it with `--node`.
+**Fix.** A forked copy is no tombstone and no claim to a name, and a source [only if it continues the living ones](rescue-prefers-a-stale-replica-to-its-own-history.md). If nothing else is left, the rescue is refused and says how to choose it with `--node`.
 A disk that retires as forked sets `deletions` aside with its replicas. That makes it as forgetful as an emptied one, which is safe.
 
 **Test.** `elastic.TestARescueIgnoresAHistoryThatWasGivenUp`.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Its topology had the higher version, so every node adopted it.
 
-**Fix.** After a confirmation the version leaps, as after a rescue (`members/forks.go`). A node that is overtaken by a leap gives the root those revocations that only it knows.
+**Fix.** After a confirmation the version leaps, as after a rescue (`members/forks.go`). A node that adopts a topology goes on refusing the tokens that only its own had revoked, and gives them to the root.
 At cluster version 3 the topology records the confirmation, so a crash before the leap only delays it.
 
 | Option | |
@@ -18,7 +18,7 @@ At cluster version 3 the topology records the confirmation, so a crash before th
 | The same leap as a rescue's | Lost nodes that had been confirmed twice would then outrun the rescue |
 | **A leap of 2^17, and a rescue's raised to 2^30** | Chosen |
 
-It is not enough if the abandoned history has itself leapt further since the snapshot, by a rescue or by more confirmations.
+At first revocations were kept only across a leap. The tester of this fix showed [two ways in which the living history is not ahead](returning-node-undoes-later-changes.md).
 
 **Test.** `elastic.TestANodeThatReturnsFromAnotherHistoryUndoesNoRevocation`.
 

@@ -11,7 +11,7 @@ It brought back a database that had been rescued and then deleted. From one stal
 
 **Fix.** A report now has each copy's voters and committed terms, and whether it was set aside as forked (`salvage/histories.go`).
 
-- A forked copy is used only if its group has no other, and is then unverified.
+- A forked copy that differs from an unmarked one is left out. No forked copy counts towards a majority.
 - Two sound copies whose committed terms contradict each other are both named, and neither is chosen. That covers a disk which never returned to be told.
 - A choice is unverified if the missing voters are a majority. So is the whole result if that holds for a part of the directory.
 - A group that the directory knows as rescued is left out, unless its name's present database has no copy.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -82,11 +81,6 @@ func TestLifeOfADatabase(t *testing.T) {
 	f.expect(err, http.StatusOK, "SQLITE_FULL")
 }
 
-func uploads(n *harness.Node) []string {
-	paths, _ := filepath.Glob(filepath.Join(n.Dir, "tmp", "import-*"))
-	return paths
-}
-
 // stallImport starts an import and leaves it waiting for the rest of its file.
 func (f *fleet) stallImport(n *harness.Node, name string) (abandon func()) {
 	body, upload := io.Pipe()
@@ -99,7 +93,7 @@ func (f *fleet) stallImport(n *harness.Node, name string) (abandon func()) {
 	}()
 	upload.Write(make([]byte, 1<<16))
 	f.Eventually("the upload is being spooled", func() error {
-		if len(uploads(n)) == 0 {
+		if len(n.TemporaryFiles()) == 0 {
 			return errors.New("it is not")
 		}
 		return nil
@@ -125,7 +119,7 @@ func TestAbandonedImportsFreeTheName(t *testing.T) {
 			importer.Start()
 			importer.WaitReady()
 		}
-		if spooled := uploads(importer); len(spooled) > 0 {
+		if spooled := importer.TemporaryFiles(); len(spooled) > 0 {
 			t.Errorf("%s left %v", name, spooled)
 		}
 	}

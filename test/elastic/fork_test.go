@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // startForkable returns a fleet whose disks can be restored unnoticed.
@@ -28,9 +29,20 @@ func (f *fleet) fork(meanwhile func()) {
 	n2.Start()
 	n3.Start()
 	for _, n := range []*harness.Node{n2, n3} {
-		f.Eventually(n.Name+" is confirmed", func() error { return n.Command(f.t, "node", "confirm", n.Name).Run() })
+		f.awaitSuccess(n, "node", "confirm", n.Name)
 	}
 	f.insert(n2, f.databases[0])
+}
+
+// awaitSuccess repeats a command until it exits 0.
+func (f *fleet) awaitSuccess(via *harness.Node, args ...string) {
+	f.t.Helper()
+	f.Eventually(fmt.Sprint(args, " succeeds"), func() error {
+		if out, err := via.Command(f.t, args...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	})
 }
 
 // rejoin starts n1, which finds that its history was given up.
@@ -44,12 +56,7 @@ func (f *fleet) rejoin() {
 		return nil
 	})
 	f.WaitReady()
-	f.Eventually("it has been refilled", func() error {
-		if out, err := f.Nodes[1].Command(f.t, "status").CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, out)
-		}
-		return nil
-	})
+	f.awaitSuccess(f.Nodes[1], "status")
 	f.audit()
 }
 
@@ -79,29 +86,31 @@ func TestARescueIgnoresAHistoryThatWasGivenUp(t *testing.T) {
 		n.Wipe()
 		n.Start()
 	}
-	f.Eventually("all are rescued", func() error { return n1.Command(t, "db", "rescue", "--all", "--accept-data-loss").Run() })
+	f.awaitSuccess(n1, "db", "rescue", "--all", "--accept-data-loss")
 	f.WaitReady()
 	f.audit()
+}
+
+// revokeToken returns a new token that has been revoked by its id.
+func (f *fleet) revokeToken(at *harness.Node) string {
+	var made struct{ Token, ID string }
+	f.Eventually("a token is made", func() error {
+		return at.Admin(http.MethodPost, "/v1/tokens", map[string]string{"scope": "admin", "subject": "leaked", "ttl": "24h"}, &made)
+	})
+	f.Eventually("it is revoked", func() error { return at.Admin(http.MethodDelete, "/v1/tokens/"+made.ID, nil, nil) })
+	return made.Token
 }
 
 func TestANodeThatReturnsFromAnotherHistoryUndoesNoRevocation(t *testing.T) {
 	t.Parallel()
 	f := startForkable(t)
 	var revoked []string
-	revoke := func(at *harness.Node) {
-		var made struct{ Token, ID string }
-		f.Eventually("a token is made", func() error {
-			return at.Admin(http.MethodPost, "/v1/tokens", map[string]string{"scope": "admin", "subject": "leaked", "ttl": "24h"}, &made)
-		})
-		f.Eventually("it is revoked", func() error { return at.Admin(http.MethodDelete, "/v1/tokens/"+made.ID, nil, nil) })
-		revoked = append(revoked, made.Token)
-	}
 	f.fork(func() {
 		for range 4 {
-			revoke(f.Nodes[0])
+			revoked = append(revoked, f.revokeToken(f.Nodes[0]))
 		}
 	})
-	revoke(f.Nodes[1])
+	revoked = append(revoked, f.revokeToken(f.Nodes[1]))
 	f.rejoin()
 	f.Eventually("the tokens of both histories are refused", func() error {
 		for i, token := range revoked {
@@ -114,4 +123,31 @@ func TestANodeThatReturnsFromAnotherHistoryUndoesNoRevocation(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestANodeThatReturnsFromAnotherHistoryLeavesTheBackupOn(t *testing.T) {
+	t.Parallel()
+	bucket := t.TempDir()
+	f := startForkable(t)
+	n1, n2 := f.Nodes[0], f.Nodes[1]
+	f.fork(func() {
+		harness.Kill(n1, n2)
+		for _, n := range []*harness.Node{n1, n2} {
+			n.Start()
+			f.awaitSuccess(n, "node", "confirm", n.Name) // which is harmless
+		}
+		for range 8 {
+			f.revokeToken(n1)
+		}
+	})
+	f.awaitSuccess(n2, "backup", "start", "file://"+bucket)
+	n1.Start()
+	var broken error
+	for end := time.Now().Add(20 * time.Second); broken == nil && time.Now().Before(end); time.Sleep(time.Second) {
+		var backup struct{ State string }
+		if n2.Admin(http.MethodGet, "/v1/backup", nil, &backup) == nil && backup.State == "off" {
+			broken = errors.New("the backup is off")
+		}
+	}
+	knownbug.ExpectRace(t, "returning-node-undoes-later-changes", broken)
 }

@@ -42,6 +42,24 @@ func (n *Node) Restore(path string) {
 	n.cluster.run("cp", "-a", path, n.Dir)
 }
 
+// TemporaryFiles returns a path for each file at the top of a running node's tmp/, also if it has no name.
+func (n *Node) TemporaryFiles() (paths []string) {
+	dir := filepath.Join(n.Dir, "tmp")
+	named, _ := os.ReadDir(dir)
+	for _, entry := range named {
+		if !entry.IsDir() {
+			paths = append(paths, filepath.Join(dir, entry.Name()))
+		}
+	}
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.PID()))
+	for _, link := range links {
+		if target, _ := os.Readlink(link); filepath.Dir(target) == dir && strings.HasSuffix(target, " (deleted)") {
+			paths = append(paths, link)
+		}
+	}
+	return paths
+}
+
 // Replicas returns the paths of the node's *.db files, by database name.
 func (n *Node) Replicas() map[string][]string {
 	n.cluster.t.Helper()

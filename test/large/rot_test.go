@@ -7,7 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,17 +16,7 @@ import (
 
 const amount = "amount=1000"
 
-// rotTemporaryFile changes an amount in one of the nameless files that a node has open, if there is any.
-func rotTemporaryFile(n *harness.Node) bool {
-	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.PID()))
-	for _, link := range links {
-		if target, _ := os.Readlink(link); strings.HasPrefix(target, n.Dir+"/tmp/") && rotAmount(link) {
-			return true
-		}
-	}
-	return false
-}
-
+// rotAmount changes an amount in a file, if there is any.
 func rotAmount(path string) bool {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -69,7 +59,7 @@ func TestRotInATemporaryFileChangesNoRow(t *testing.T) {
 				name = written
 				done <- err
 			}()
-			for len(done) == 0 && !rotTemporaryFile(n) {
+			for len(done) == 0 && !slices.ContainsFunc(n.TemporaryFiles(), rotAmount) {
 			}
 			if err := <-done; harness.Refused(err) && strings.Contains(err.Error(), "changed the bytes of a temporary file") {
 				return nil

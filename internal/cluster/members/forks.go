@@ -2,9 +2,9 @@ package members
 
 import (
 	"context"
-	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/format"
@@ -12,7 +12,7 @@ import (
 
 // If a disk that an operator has confirmed was old, the root goes on from an earlier topology, and nodes
 // that are away have later ones. Nodes adopt the highest version, so the living history must get ahead
-// of those. All that such a node then keeps of its own topology is the revocations.
+// of those. Whichever topology gives way, its revocations are kept.
 
 // outrunForks does that after a confirmation of this node's disk.
 func (m *Members) outrunForks(ctx context.Context) {
@@ -39,15 +39,17 @@ func (m *Members) outrunForks(ctx context.Context) {
 
 // noteForgotten keeps the revocations of a view that a topology of another history is about to replace.
 func (m *Members) noteForgotten(old *View, t *topology.Topology) {
-	if !t.HasOutrun(old.Topology) {
-		return
+	if !t.Revoked.Covers(old.Revoked) {
+		m.forgotten.Store(new(m.withForgotten(old.Revoked)))
 	}
-	if all := t.Revoked.Union(old.Revoked); all.Through > t.Revoked.Through || !slices.Equal(all.IDs, t.Revoked.IDs) {
-		if earlier := m.forgotten.Load(); earlier != nil {
-			all = all.Union(*earlier)
-		}
-		m.forgotten.Store(&all)
+}
+
+// withForgotten adds those, which go on binding this node.
+func (m *Members) withForgotten(revoked auth.Revoked) auth.Revoked {
+	if forgotten := m.forgotten.Load(); forgotten != nil {
+		return revoked.Union(*forgotten)
 	}
+	return revoked
 }
 
 // restoreForgotten gives those to the root.

@@ -126,9 +126,7 @@ func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]sou
 	slices.SortFunc(sources, func(a, b source) int {
 		return cmp.Or(proof.Further(b.Copy, a.Copy), cmp.Compare(a.Node, b.Node))
 	})
-	// The terms of two histories cannot be compared, and what happened in one that was given up binds nobody.
-	forked := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return !s.Forked || s.unusable() })
-	sources = slices.DeleteFunc(sources, func(s source) bool { return s.Forked })
+	sources, forked, doubted := partForks(sources)
 	for _, s := range sources {
 		if s.Config.Deleted && !proof.Outlived(proof.Rank(&sources[0].Config), s.Config.Rescue.Count) {
 			_, err := r.janitor.Bury(ctx, p.name, p.Route, &s.Config, "")
@@ -136,13 +134,17 @@ func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]sou
 		}
 	}
 	sound := slices.DeleteFunc(sources, source.unusable)
-	if len(sound) == 0 && r.from != "" {
-		sound = forked
+	if r.from != "" {
+		sound = append(sound, forked...)
+	} else if doubted != nil && len(sound) > 0 {
+		return nil, fmt.Errorf("%w: the copy of %q that %s has set aside is further than that on %s, but may be of a "+
+			"history that was given up; compare them with 'flotilla salvage', and choose with --node",
+			outcome.ErrRefused, p.name, doubted.Node, sound[0].Node)
 	}
 	if len(sound) == 0 {
 		err := r.noSource(p)
 		if err != nil && len(forked) > 0 {
-			err = fmt.Errorf("%w: all that is left of %q is a copy on %s, of a history that was given up; it lacks "+
+			err = fmt.Errorf("%w: all that is left of %q is a copy on %s, of a history that may have been given up, and then lacks "+
 				"every write since. To go on from it, run 'flotilla db rescue %[2]s --node %[3]s --accept-data-loss'",
 				outcome.ErrRefused, p.name, forked[0].Node)
 		}

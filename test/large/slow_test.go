@@ -53,9 +53,8 @@ func TestASteadyReaderAtAFollowerGetsAllRows(t *testing.T) {
 		}
 	}
 	if rows != 1000*thousands {
-		err = fmt.Errorf("%d rows came, and then %.200s", rows, last)
+		t.Errorf("%d rows came, and then %.200s", rows, last)
 	}
-	knownbug.ExpectRace(t, "steady-reader-loses-a-cursors-rows", err)
 }
 
 func TestAWriteThatIsStagedEndsNoSnapshot(t *testing.T) {
