@@ -86,7 +86,7 @@ func bodyOf(steps []scriptStep, whole bool) (body []scriptStep, _ error) {
 	switch {
 	case open:
 		return nil, dump.ErrNoCommit
-	case !committed && !whole && defersKeys.MatchString(steps[0].outline()):
+	case !committed && !whole && !startsWith(steps[0].sql, "BEGIN"):
 		return nil, errUncheckedEnd
 	}
 	return body, nil

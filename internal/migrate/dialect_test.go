@@ -88,7 +88,13 @@ func (f *fleet) script(database, sql string) {
 	must(f.Exec(f.t.Context(), must(f.find(f.t.Context(), database)), steps...))
 }
 
-func TestTheEarlierRulesKeepARebuildFromTheChildren(t *testing.T) {
+func TestNoMigrationThatRebuildsReachesTheChildren(t *testing.T) {
+	for _, old := range []bool{true, false} {
+		t.Run(fmt.Sprint("earlier rules: ", old), func(t *testing.T) { t.Parallel(); testRebuilds(t, old) })
+	}
+}
+
+func testRebuilds(t *testing.T, old bool) {
 	const on, off = "PRAGMA foreign_keys=ON;\n", "PRAGMA foreign_keys=OFF;\n"
 	rebuild := func(table, as string) string {
 		return fmt.Sprintf("CREATE TABLE %[2]s (k INTEGER PRIMARY KEY CHECK (k > 0));\n"+
@@ -137,7 +143,10 @@ func TestTheEarlierRulesKeepARebuildFromTheChildren(t *testing.T) {
 		strings.Replace(b, "FROM b", "FROM b WHERE 0", 1): false,
 	} {
 		f := startFleet(t)
-		f.old = true
+		if f.old = old; !old && (sql == on+b+"DELETE FROM none" || sql == "-- +goose Up\n"+empties+refills ||
+			strings.HasPrefix(sql, drizzleCustom)) {
+			applied = !applied // it may now have both settings, and must now ask to skip an action
+		}
 		f.create("acme", "CREATE TABLE none (n)")
 		f.script("acme", `CREATE TABLE a (id INTEGER PRIMARY KEY); CREATE TABLE b (id INTEGER PRIMARY KEY);
 			CREATE TABLE child (a REFERENCES a ON DELETE CASCADE, b REFERENCES b ON DELETE SET NULL);

@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// The earlier rules (earlier.go) tell a rebuild by the shape of its SQL.
+// The earlier rules (earlier.go) tell a rebuild by the shape of its SQL. Today's use that only to refuse more.
 
 // A dropKind says what becomes of a table that is dropped or emptied.
 type dropKind int

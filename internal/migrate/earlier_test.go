@@ -14,9 +14,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
-// These tests are of the earlier rules.
+// bothRules has today's under true.
+var bothRules = map[bool]func(*script, Migration) error{true: parse, false: parseEarlier}
 
 func (m Migration) asEarlier() (script, error) {
 	s := m.read(parseEarlier)
@@ -85,45 +87,48 @@ func FuzzMigration(f *testing.F) {
 		for _, choice := range choices {
 			sql = fuzzedStatements[int(choice)%len(fuzzedStatements)] + ";" + sql
 		}
-		s, err := Migration{"m", sql}.asEarlier()
-		if err != nil {
-			return
-		}
-		node := family(t)
-		steps, _ := transaction(s)
-		for _, step := range steps {
-			args := []sqlite.Value{sqlite.Int(0), sqlite.Int(0)}
-			if step.SQL != writeLedger {
-				args = nil
-			}
-			began := !node.Autocommit()
-			if err := node.Query(step.SQL, args, nil); err == sqlite.ErrManyStatements {
-				t.Fatalf("%q was not split", step.SQL)
-			} else if err != nil {
-				return
-			} else if began && node.Autocommit() {
-				t.Fatalf("%q ended the transaction", step.SQL)
-			}
-		}
-		if node.Query("COMMIT", nil, nil) != nil {
-			return
-		}
-		alone := family(t)
-		for script := sqlite.NewScript([]byte(sql)); script.More(); {
-			s, err := alone.PrepareNext(&script)
-			if err == nil {
-				err = s.Exec()
-			}
-			if err != nil && strings.Contains(err.Error(), "dropping") {
-				t.Fatalf("%q got round the guard: %v", sql, err)
-			} else if err != nil {
-				return // being one transaction has helped it
-			}
-		}
-		if got, want := children(node), children(alone); got != want {
-			t.Errorf("%q leaves %s, and not %s", sql, got, want)
-		}
+		fuzzMigration(t, sql, false)
+		fuzzMigration(t, sql, true)
 	})
+}
+
+func fuzzMigration(t *testing.T, sql string, today bool) {
+	s := Migration{"m", sql}.read(bothRules[today])
+	if s.invalid != nil {
+		return
+	}
+	node := family(t)
+	steps, _ := transaction(s)
+	for i, step := range steps {
+		began := !node.Autocommit()
+		if err := run(node, steps[i:i+1]); err == sqlite.ErrManyStatements {
+			t.Fatalf("%q was not split", step.SQL)
+		} else if err != nil {
+			return
+		} else if began && node.Autocommit() {
+			t.Fatalf("%q ended the transaction", step.SQL)
+		}
+	}
+	if node.Query("COMMIT", nil, nil) != nil {
+		return
+	}
+	alone := family(t)
+	statements, _ := split(sql)
+	for _, statement := range statements {
+		restore := func() {}
+		if today && starts(sqlite.Outline(statement, 2), "DROP", "TABLE") { // which never cascades
+			restore = alone.Schema().SetOption(schema.EnforceForeignKeys, false)
+		}
+		err := alone.Query(statement, nil, nil)
+		if restore(); err != nil && strings.Contains(err.Error(), "dropping") {
+			t.Fatalf("%q got round the guard: %v", sql, err)
+		} else if err != nil {
+			return // being one transaction has helped it
+		}
+	}
+	if got, want := children(node), children(alone); got != want {
+		t.Errorf("%q leaves %s, and not %s", sql, got, want)
+	}
 }
 
 type testFile struct{ *os.File }
@@ -166,18 +171,15 @@ func children(conn *sqlite.Conn) string {
 }
 
 func TestWhatAFileHasSetEndsWithIt(t *testing.T) {
-	first, _ := Migration{"a", "PRAGMA ignore_check_constraints = ON"}.asEarlier()
-	second, _ := Migration{"b", "CREATE TABLE fresh(a CHECK (a)); INSERT INTO fresh VALUES (0)"}.asEarlier()
-	node := family(t)
-	node.SetAccess(sqlite.System)
-	steps, _ := transaction(first, second)
-	for i, step := range steps {
-		var args []sqlite.Value
-		if step.SQL == writeLedger {
-			args = []sqlite.Value{sqlite.Int(int64(i)), sqlite.Int(0)}
-		}
-		if err := node.Query(step.SQL, args, nil); (err != nil) != (i == len(steps)-1) {
-			t.Fatalf("%s: %v", step.SQL, err)
+	for _, rules := range bothRules {
+		first := Migration{"a", "PRAGMA ignore_check_constraints = ON"}.read(rules)
+		second := Migration{"b", "CREATE TABLE fresh(a CHECK (a)); INSERT INTO fresh VALUES (0)"}.read(rules)
+		node := family(t)
+		steps, _ := transaction(first, second)
+		for i, step := range steps {
+			if err := run(node, steps[i:i+1]); (err != nil) != (i == len(steps)-1) {
+				t.Fatalf("%s: %v", step.SQL, err)
+			}
 		}
 	}
 }

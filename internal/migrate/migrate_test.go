@@ -147,6 +147,10 @@ func TestStatementsAreKeptByteForByte(t *testing.T) {
 	if err != nil || !slices.Equal(s.earlier.statements, want) {
 		t.Errorf("%q, %v", s.earlier.statements, err)
 	}
+	steps := Migration{"m", strings.Join(want, "\r\n")}.read(parse).body.Steps
+	if len(steps) != 2 || steps[0].SQL != want[0] || steps[1].SQL != want[1] {
+		t.Errorf("%+v", steps)
+	}
 }
 
 func TestABodyThatJSONWouldAlterIsRefused(t *testing.T) {
@@ -210,8 +214,13 @@ func TestFilesRunInTheirOrderOrNotAtAll(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add("PRAGMA foreign_keys=OFF; DROP TABLE a; ROLLBACK TO s")
 	f.Fuzz(func(t *testing.T, sql string) {
-		if s, err := (Migration{"m", sql}).asEarlier(); err == nil && len(s.earlier.statements) == 0 {
-			t.Error("an empty migration was accepted")
+		file, _ := readUpward(sql)
+		for _, rules := range bothRules {
+			s := Migration{"m", sql}.read(rules)
+			mayBeEmpty := s.vacuums || file.byTool || strings.Contains(sql, prismaEmpty)
+			if s.invalid == nil && len(s.earlier.statements)+len(s.body.Steps) == 0 && !mayBeEmpty {
+				t.Error("an empty migration was accepted")
+			}
 		}
 	})
 }

@@ -170,13 +170,16 @@ func parse(s *script, m Migration) error {
 	}
 	var open savepoints
 	actions := sqlite.RefuseActions
-	for _, next := range statements {
+	drops := classifyDrops(statements)
+	for i, next := range statements {
 		err := next.check()
 		if err == nil && setsForeignKeys.MatchString(next.outline) {
 			var on bool
 			on, err = open.setting(next.outline)
 			// golang-migrate puts each file into a transaction.
 			actions = afterPragma(actions, on, next.inTransaction || styleOf(m.Name) == upDownStyle)
+		} else if actions == sqlite.RunActions && drops[i] == refilledDelete {
+			s.add(next, sqlite.RefuseActions, false) // a rebuild under an ON out of habit
 		} else {
 			open.follow(next.sql)
 			s.add(next, actions, file.byTool)

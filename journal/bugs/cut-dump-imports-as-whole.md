@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**How it showed.** D1's dump of 1,000 rows, cut after line 400, imported 398 with exit 0. Likewise, `sqlite3`'s dump numbers anew the rows of a table without an integer key, and its full-text index then found the wrong ones.
+**How it showed.** D1's dump of 1,000 rows, cut after line 400, imported 398 with exit 0. So it did through a pipe (`cut-dump-is-piped-as-whole`). Likewise, `sqlite3`'s dump numbers anew the rows of a table without an integer key, and its full-text index then found the wrong ones.
 
 **Cause.** Such a dump has no end mark, so each of its prefixes is a dump too. No program can tell them apart.
 

@@ -175,6 +175,7 @@ func TestAPipedDumpLoadsWhollyOrNotAtAll(t *testing.T) {
 	must(t, n.Create("acme", nil))
 	o.want(0, line("sql acme", "CREATE TABLE parent (a INTEGER PRIMARY KEY)"))
 	o.pipe(d1, 1, line("sql acme"), "--whole")
+	o.pipe("PRAGMA foreign_keys=OFF;\nCREATE TABLE t (a);\nINSERT INTO t VALUES(1);\n", 1, line("sql acme"), "--whole")
 	for dump, says := range map[string]string{
 		d1:                                       "already exists",
 		d1[:strings.Index(d1, "TABLE parent")+3]: "cut short",

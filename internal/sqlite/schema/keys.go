@@ -104,7 +104,7 @@ func UnaskedAction(key string) error {
 	return &result.Error{Code: result.CodeConstraint, Message: "it would set off the action of " + key +
 		". To keep the children, put PRAGMA foreign_keys = OFF ahead of it. To let the action run, change " +
 		"the children first, or put PRAGMA foreign_keys = ON there. That does not count inside the " +
-		"transaction of a tool such as goose, Drizzle or golang-migrate"}
+		"transaction of a tool such as goose, Drizzle or golang-migrate, nor for a rebuild's DELETE without WHERE"}
 }
 
 // A program is what EXPLAIN shows of a statement.
