@@ -102,6 +102,23 @@ func TestDamageIsNoticedAndMended(t *testing.T) {
 	}
 }
 
+func TestAPackThatHasLostOnlyItsFooterRestoresAndIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	for range 3 {
+		s.exec("acme", insert)
+		s.bookmark("acme")
+	}
+	packs := storetest.Files(t, s.bucket.Dir, "/packs/")
+	storetest.Damages["truncated"](t, packs[len(packs)/2])
+	s.wantExport("acme", 3)
+	s.want(3, "Backup state: failing", "backup verify")
+	s.wantAlarm("failing")
+	s.wantExport("acme", 3)
+}
+
 func TestAnEmptiedBucketStopsTheBackupUntilItIsStartedAgain(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)

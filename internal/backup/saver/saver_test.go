@@ -262,6 +262,25 @@ func TestADeadNodesDamagedPackIsNoticed(t *testing.T) {
 	}
 }
 
+func TestADeadNodesPackThatHasLostOnlyItsFooterLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		g := w.groups[0]
+		for range 3 {
+			w.writeForGood(g)
+		}
+		w.crash(0)
+		time.Sleep(time.Minute)
+		storetest.Damages["truncated"](t, w.objects("/packs/")[1])
+		for _, wait := range []time.Duration{0, abandonedAfter + time.Hour} {
+			time.Sleep(wait)
+			if missing := w.audit(g); missing > 0 {
+				t.Errorf("after %v, %d states are missing", wait, missing)
+			}
+		}
+	})
+}
+
 func TestACloneIsAConflictForBoth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 0, 1, 1)
