@@ -194,7 +194,7 @@ func TestTwoOfFiveThatAreNamedAsLostAnswerNothing(t *testing.T) {
 	f.awaitDown(rest[0], lost...)
 	var outcome struct{ Warning string }
 	f.Eventually("it is rescued", func() error {
-		return rest[0].Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost), "lost_are_off": true}, &outcome)
+		return rest[0].Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost)}, &outcome)
 	})
 	if outcome.Warning != "" {
 		t.Error(outcome.Warning)

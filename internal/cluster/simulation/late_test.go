@@ -101,10 +101,10 @@ func TestALateRescueSparesADatabaseThatWorksAgain(t *testing.T) {
 			p := w.killNamed(lost)
 			time.Sleep(5 * time.Second)
 			deliver := w.detainNext(call)
-			if _, err := p.node.Rescue(p.ctx, acme, "", lost, lostAreOff); !errors.Is(err, cluster.ErrUnknown) {
+			if _, err := p.node.Rescue(p.ctx, acme, "", lost); !errors.Is(err, cluster.ErrUnknown) {
 				t.Fatal(err)
 			}
-			_, err := p.node.Rescue(p.ctx, acme, "", lost, lostAreOff)
+			_, err := p.node.Rescue(p.ctx, acme, "", lost)
 			must(t, err)
 			w.eventually("it has three replicas again", w.replicated)
 			before, _ := p.node.Lookup(p.ctx, "acme")

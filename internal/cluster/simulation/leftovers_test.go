@@ -80,7 +80,7 @@ func TestNoOtherCellSendsCallsToNodesThatAreLost(t *testing.T) {
 		via, lost := w.running(w.byName[nodes[2]]), nodes[:2]
 		w.killNamed(lost)
 		time.Sleep(5 * time.Second)
-		_, err := via.node.Rescue(via.ctx, cluster.Ref{Name: name}, "", lost, lostAreOff)
+		_, err := via.node.Rescue(via.ctx, cluster.Ref{Name: name}, "", lost)
 		must(t, err)
 
 		w.kill(home...) // so that nobody tells the two

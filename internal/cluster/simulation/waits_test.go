@@ -160,7 +160,7 @@ func TestNoNodeIsRetiredByARescueThatIsRefused(t *testing.T) {
 			}
 		}
 		for _, name := range []string{"typo", "acme", topology.ShardName(0)} {
-			_, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", x.lost, lostAreOff)
+			_, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", x.lost)
 			refused(name, err, "node confirm "+x.restored.name)
 		}
 		_, err := p.node.Rescue(p.ctx, cluster.Ref{Name: topology.RootName}, "", nil)
@@ -223,7 +223,7 @@ func TestNoDiskIsGivenUpWhileANodeIsDown(t *testing.T) {
 		w.kill(down)
 		w.killNamed(lost)
 		time.Sleep(10 * time.Second)
-		_, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost, lostAreOff)
+		_, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost)
 		if !errors.Is(err, cluster.ErrRefused) || !strings.Contains(err.Error(), "--lost "+down.name) ||
 			len(w.topology().Disowned) > 0 {
 			t.Fatalf("a disk was given up without asking %s: %v", down.name, err)
@@ -232,7 +232,7 @@ func TestNoDiskIsGivenUpWhileANodeIsDown(t *testing.T) {
 		w.locked(func() { down.awaited = []multiraft.PeerDisk{{Node: witness.name, Incarnation: witness.incarnation}} })
 		w.start(down)
 		time.Sleep(10 * time.Second)
-		_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost, lostAreOff)
+		_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost)
 		if must(t, err); !w.waits(down) {
 			t.Error("the rescue of another database has ended its wait")
 		}
