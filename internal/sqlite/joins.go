@@ -28,11 +28,40 @@ func mentions(sql []byte, test func(name string) bool) (names []string) {
 	return slices.Compact(names)
 }
 
+// afterTables are words that no list of tables goes on after. SQLite takes none of them for a name.
+var afterTables = strings.Fields("SELECT VALUES WHERE GROUP ORDER LIMIT SET")
+
+// joinable is like mentions, for the words that stand where a table of a join can.
+func joinable(sql []byte, test func(name string) bool) (names []string) {
+	table, listing := false, []bool{false} // for each open parenthesis, whether a comma leads to a table
+	for w := sqltext.Words(sql); len(w) > 0; {
+		switch depth := len(listing) - 1; {
+		case w.Take("FROM") || w.Take("JOIN"):
+			table, listing[depth] = true, true
+		case slices.ContainsFunc(afterTables, w.Take):
+			table, listing[depth] = false, false
+		case w.TakeByte('('):
+			listing = append(listing, table)
+		case w.TakeByte(')'):
+			table, listing = false, listing[:max(depth, 1)]
+		case w.TakeByte(',') || w.TakeByte('.'):
+			table = listing[depth]
+		default:
+			if name := w.Name(); table && test(name) {
+				names = append(names, sqltext.Upper(name))
+			}
+			table = false
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // joinedByName returns the tables that SQL may join by name, and that by their own names may have hidden columns.
 func joinedByName(sql []byte) []string {
 	for w := sqltext.Words(sql); len(w) > 0; {
 		if using := w.Take("USING"); using && w.TakeByte('(') || w.Take("NATURAL") {
-			return mentions(sql, func(name string) bool { return mayBeHidden(name, "") || sqltext.SameName(name, privateTable) })
+			return joinable(sql, func(name string) bool { return mayBeHidden(name, "") || sqltext.SameName(name, privateTable) })
 		} else if !using {
 			w.Next()
 		}
@@ -54,13 +83,38 @@ func hiddenAmong(c *Conn, tables []string) (string, error) {
 type storedJoins struct {
 	// known says that the schema has been looked at. suspected is never cleared, since a rollback may undo a DROP.
 	known, suspected bool
+	// harmless says that nothing is barred in the schema of this version. Once something may have been, that is
+	// never relied on: a rollback may return to any schema, which is why each is searched before it changes.
+	harmless, everBarred bool
+	version              int64
+}
+
+// search is barred, unless that is known to find nothing.
+func (s *storedJoins) search(c *Conn) (tables, triggers map[string]bool, err error) {
+	defer func() { s.everBarred = s.everBarred || len(tables)+len(triggers) > 0 }()
+	if err := s.learn(c); err != nil || !s.suspected {
+		return nil, nil, err
+	}
+	version, err := c.number("PRAGMA schema_version")
+	if err != nil || s.harmless && !s.everBarred && version == s.version {
+		return nil, nil, err
+	}
+	tables, triggers, err = barred(c)
+	s.harmless, s.version = err == nil && len(tables)+len(triggers) == 0, version
+	return tables, triggers, err
+}
+
+// beforeAlter does the search that checkJoins does before the other changes of the schema.
+func (s *storedJoins) beforeAlter(c *Conn) {
+	_, _, err := s.search(c)
+	s.harmless, s.everBarred = false, s.everBarred || err != nil
 }
 
 // note is given each statement that may change the schema.
 func (s *storedJoins) note(sql []byte) {
 	w := sqltext.Words(sql)
 	s.known = s.known && !w.Take("ALTER") // which can rename a table in a view
-	s.suspected = s.suspected || joinedByName(sql) != nil
+	s.suspected, s.harmless = s.suspected || joinedByName(sql) != nil, false
 }
 
 func (s *storedJoins) learn(c *Conn) error {
@@ -122,11 +176,8 @@ func checkJoins(c *Conn, sql []byte) error {
 	}
 	culprit, err := hiddenAmong(c, joinedByName(sql))
 	if err == nil {
-		err = stored.learn(c)
-	}
-	if err == nil && stored.suspected {
 		var tables, triggers map[string]bool
-		tables, triggers, err = barred(c)
+		tables, triggers, err = stored.search(c)
 		for _, name := range mentions(sql, func(name string) bool { return !drops && tables[sqltext.Upper(name)] }) {
 			culprit = sqltext.Quoted(name)
 		}

@@ -1,6 +1,9 @@
 package sqlite
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 const byName = "SELECT block FROM f_data FULL JOIN (SELECT NULL AS block) USING (block)"
 
@@ -42,5 +45,33 @@ func TestNorDoesAJoinByNameThatIsStored(t *testing.T) {
 			}
 			expect(t, c, "SELECT count(*) FROM t; DROP TRIGGER tell; DROP VIEW v; INSERT INTO t VALUES (1) RETURNING a", "0 1")
 		}
+	}
+}
+
+func TestAHarmlessJoinByNameIsNotSearchedForAtEachStatement(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(id)", "CREATE TABLE raw_data(id)")
+	for i := range 100 {
+		expect(t, c, fmt.Sprintf("CREATE VIEW v%d AS SELECT id FROM t JOIN raw_data USING (id)", i), "")
+	}
+	i := 0
+	if n := testing.AllocsPerRun(20, func() { i++; expect(t, c, fmt.Sprintf("INSERT INTO t VALUES (%d)", i), "") }); n > 200 {
+		t.Errorf("an insert takes %v allocations", n)
+	}
+}
+
+func TestARollbackBringsBackWhatIsBarred(t *testing.T) {
+	for _, change := range []string{"DROP VIEW v", "DROP TABLE f"} {
+		c := open(t, new(memFile), "CREATE VIEW v AS "+byName, "SELECT 1", "CREATE VIRTUAL TABLE f USING fts5(a)")
+		expect(t, c, "BEGIN; "+change+"; SELECT 2; ROLLBACK", "2")
+		expect(t, c, "SELECT * FROM v", "SQLITE_AUTH")
+	}
+}
+
+func TestOnlyATableCountsInAJoinByName(t *testing.T) {
+	c := open(t, new(memFile), "CREATE VIRTUAL TABLE f USING fts5(a)", "CREATE TABLE t(block)", "INSERT INTO t VALUES ('f_data')")
+	expect(t, c, `SELECT block AS f_data FROM t JOIN t u USING (block)
+		WHERE block = 'f_data' AND block IN ('f_data', 'f_idx') ORDER BY 1, f_data`, "'f_data'")
+	for _, from := range []string{"t, f_data", "(SELECT 1 WHERE 1), 'f_data'", "((f_data))", "t JOIN t u ON (1), main.f_data", "(t, f_data)"} {
+		expect(t, c, "SELECT 1 FROM "+from+" NATURAL JOIN (SELECT 1 AS id)", "SQLITE_AUTH")
 	}
 }

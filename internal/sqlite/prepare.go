@@ -120,6 +120,9 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			s, _, err := c.compile([]byte(dropNothing))
 			return s, rest, err
 		}
+		if w := sqltext.Words(sql); w.Take("ALTER") {
+			c.guard.joins.beforeAlter(c)
+		}
 		if a, rest := schema.ParseAlteration(sql); a != nil {
 			c.guard.joins.known = false
 			s, _, err := c.prepare([]byte("BEGIN IMMEDIATE")) // never run, but described alike

@@ -13,4 +13,4 @@ We did not go by the opcodes of `EXPLAIN`: that compiles every statement twice, 
 
 **Test.** `sqlite.TestAJoinByNameReadsNoHiddenColumn` and `TestNorDoesAJoinByNameThatIsStored`.
 
-**Cost.** One scan of `sqlite_schema` for each connection, and one more pass over each statement that is compiled. A database with a view that joins a table like `sensor_data` by name pays the scan at each compilation.
+**Cost.** One scan of `sqlite_schema` for each connection, and one more pass over each statement that is compiled. A database with a view that joins a table like `sensor_data` by name pays the scan after each change of its schema.
