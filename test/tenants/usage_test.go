@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 	"github.com/flotilla-db/flotilla/test/knownbug"
@@ -215,4 +216,29 @@ func TestUsageSaysSoTooIfTheDiskIsLost(t *testing.T) {
 		lost = errors.New("the call is not counted")
 	}
 	knownbug.ExpectRace(t, "crash-loses-usage", lost)
+}
+
+func TestAnOrderlyRemovalLeavesUsageComplete(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{})
+	create(c, "acme")
+	leaving := c.Join()
+	leaving.ExpectExit()
+	first, node := c.Nodes[0], "/v1/nodes/"+leaving.Name
+	c.WaitReady()
+	complete := func() error {
+		var got struct {
+			report
+			Incomplete bool
+		}
+		if err := first.Admin("GET", "/v1/databases/acme/usage", nil, &got); err != nil || !got.Incomplete && got.SilentNodes == nil {
+			return err
+		}
+		return fmt.Errorf("it says %+v", got)
+	}
+	c.Eventually("usage is complete", complete)
+	time.Sleep(3 * time.Second) // for its mates to see it up
+	c.Eventually("the drain", func() error { return first.Admin("POST", node+"/drain", nil, nil) })
+	c.Eventually("the removal", func() error { return first.Admin("DELETE", node, nil, nil) })
+	c.Eventually("usage is still complete", complete)
 }

@@ -11,7 +11,9 @@ import (
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -82,12 +84,12 @@ func (l *Ledger) unmark(before directory.Day) {
 
 // watchMates marks a day for a node that cannot: it has died, and has then lost its disk or been removed.
 func (l *Ledger) watchMates() {
+	l.gaps.mu.Lock()
+	defer l.gaps.mu.Unlock()
 	v := l.members.View()
 	if v == nil {
 		return
 	}
-	l.gaps.mu.Lock()
-	defer l.gaps.mu.Unlock()
 	now, departed := map[string]mate{}, l.Host.Departed()
 	for _, name := range v.Mates {
 		m := mate{l.Host.Incarnations(name), l.gaps.mates[name].day, slices.Contains(departed, name)}
@@ -104,6 +106,18 @@ func (l *Ledger) watchMates() {
 		}
 	}
 	l.gaps.mates = now
+}
+
+// AnnounceRemoval has the mates of a node that has saved its counts see it draining, however short that was.
+// One that misses this can only have the day called incomplete.
+func AnnounceRemoval(ctx context.Context, m *members.Members, cell int) {
+	ctx, cancel := context.WithTimeout(ctx, collectEvery)
+	defer cancel()
+	work.Each(m.View().Cell(cell), 16, func(_ int, n topology.Node) {
+		if !m.Down(n.Name) && m.Entrust(ctx, n.Name) == nil {
+			_, _ = callFlush.Call(ctx, m.Peers, n.Name, EveryGroup) // which begins with watchMates
+		}
+	})
 }
 
 var gapsSchema = hrana.SQL(`CREATE TABLE IF NOT EXISTS usage_gaps (day INTEGER PRIMARY KEY)`)
