@@ -45,7 +45,7 @@ func (s *Server) fetchSpooled(ctx context.Context, rows hrana.Spooled) (file io.
 // streamCursor sends a response that has spooled rows, for as long as the client keeps reading. Only its last line goes
 // through last, which takes any write for the end of the response.
 func (s *Server) streamCursor(w, last http.ResponseWriter, r *http.Request, grant admission.Grant, body []byte) {
-	entries := admission.ReadEntries(r.Context(), body, s.fetchSpooled).While(s.controller.Standing(grant))
+	entries := admission.ReadEntries(r.Context(), body, s.fetchSpooled).While(s.controller.Standing(grant, nil))
 	defer entries.Close()
 	w.Header()["Content-Type"] = contentTypeJSON
 	// HTTP/1.0, in which nginx asks by default, has no chunks. Without a length any end would be taken for that of the

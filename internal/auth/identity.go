@@ -41,4 +41,13 @@ func identityOf(id string, admin bool, expiry time.Time) Identity {
 	}
 }
 
+// RenewedBy returns the identity for judging, at once, what a client goes on with under another token. It expires
+// with the later of the two. Its clock is set back, and not its expiry forward, since revocations go by that too.
+func (t Identity) RenewedBy(next Identity) Identity {
+	if until := min(next.ExpiresAt, time.Now().Add(time.Hour).UnixMicro()); until > t.ExpiresAt {
+		t.Skew = t.ExpiresAt - until
+	}
+	return t
+}
+
 func (t Identity) expired(now time.Time) bool { return now.UnixMicro()+t.Skew >= t.ExpiresAt }

@@ -25,6 +25,7 @@ import (
 //  3. Before an administrative request it asks its cell, unless it has lately. Half of the cell include one
 //     that has recorded the entry. With fewer, and without the root, it cannot tell what has been revoked.
 //     That one may have lost the entry with its disk, so all of them must be [members.Members.Informed].
+//     Outside the root's cell the whole cell will do too, since most of its disks would have to have lost it.
 //
 // A leader that has heard neither half of its cell nor the root for knowledgeLife runs SQL for no token.
 // For administration, a node that cannot tell takes no token that is [auth.Issued]. It must take the others, or nobody could rescue it.
@@ -196,6 +197,8 @@ func (c *Cluster) askAround(ctx context.Context, heardHalf func()) auth.Awarenes
 	}()
 	switch down.Wait(); {
 	case sure() || <-root == nil:
+		return auth.Current
+	case v.Self.Cell != v.Root.Cell && heard.Load() > int64(len(v.Mates)): // nobody is left to ask
 		return auth.Current
 	case heard.Load() >= more:
 		return auth.Unconfirmed

@@ -54,10 +54,8 @@ func TestALeaderThatIsOutOfTouchTakesNoToken(t *testing.T) {
 	})
 }
 
-// Of a cell that is cut off from the root, two nodes have missed the revocation, two have lost it, and one is down.
-func TestACellThatMayHaveForgottenARevocationTakesNoIssuedToken(t *testing.T) {
-	t.Parallel()
-	c := harness.Start(t, harness.Options{Nodes: 10, Secure: true, Proxy: true})
+// farCell returns the nodes of a cell that does not have the root.
+func farCell(t *testing.T, c *harness.Cluster) []*harness.Node {
 	var root struct{ Cell int }
 	var layout struct {
 		Cells []struct {
@@ -73,6 +71,14 @@ func TestACellThatMayHaveForgottenARevocationTakesNoIssuedToken(t *testing.T) {
 			far = slices.DeleteFunc(slices.Clone(c.Nodes), func(n *harness.Node) bool { return cell.Nodes[n.Name] == "" })
 		}
 	}
+	return far
+}
+
+// Of a cell that is cut off from the root, two nodes have missed the revocation, two have lost it, and one is down.
+func TestACellThatMayHaveForgottenARevocationTakesNoIssuedToken(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 10, Secure: true, Proxy: true})
+	far := farCell(t, c)
 	leaked, near := issueAdmin(t, c), c.Others(far...)[0]
 	old := []string{far[0].Copy(), far[1].Copy()}
 	harness.Kill(far[2:4]...)
@@ -114,6 +120,59 @@ func TestACursorEndsWithItsTokenOrASuspension(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		if got := ask(`"type":"fetch_cursor","cursor_id":1,"max_count":9`); strings.Contains(got, "private") != (i == 0) {
 			t.Errorf("after %s, the cursor gives %s", end, got)
+		}
+	}
+}
+
+func TestAWholeCellThatRestartsWithoutTheRootTakesIssuedTokens(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 10, Secure: true})
+	far, good, leaked := farCell(t, c), issueAdmin(t, c), issueAdmin(t, c)
+	c.Eventually("the revocation", func() error { return c.Nodes[0].Admin("DELETE", "/v1/tokens/"+leaked.ID, nil, nil) })
+	harness.Kill(c.Nodes...)
+	for _, n := range far {
+		n.Start()
+	}
+	for _, n := range far {
+		c.Eventually("the node answers", func() error { return n.Admin("GET", "/v1/cells", nil, nil) })
+		c.Eventually("the good token works", func() error {
+			if status, _ := send(n, good.Token, "GET /metrics", nil); status != 200 {
+				return fmt.Errorf("it gets %d from %s", status, n)
+			}
+			return nil
+		})
+		if status, _ := send(n, leaked.Token, "GET /metrics", nil); status != 401 {
+			t.Errorf("the revoked token gets %d from %s", status, n)
+		}
+	}
+}
+
+func TestACursorOutlastsATokenThatItsSocketHasRenewed(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	n := c.Nodes[0]
+	const life = 8 * time.Second
+	sockets := map[string]socket{}
+	for _, name := range []string{"renewed", "revoked", "lapsed"} {
+		create(t, c, name)
+		var first, second issued
+		admin(t, n, "POST /v1/databases/"+name+"/tokens", nil, &second)
+		admin(t, n, "POST /v1/databases/"+name+"/tokens", map[string]string{"ttl": life.String()}, &first)
+		s := openSocket(t, n, first.Token, name)
+		s.exchange(`{"type":"request","request_id":2,"request":{"type":"open_cursor","stream_id":1,"cursor_id":1,` +
+			`"batch":{"steps":[{"stmt":{"sql":"SELECT 'private' AS x"}}]}}}`)
+		if sockets[name] = s; name != "lapsed" {
+			s.exchange(fmt.Sprintf(`{"type":"hello","jwt":%q}`, second.Token))
+		}
+		if name == "revoked" {
+			admin(t, n, "DELETE /v1/tokens/"+first.ID, nil, nil)
+		}
+	}
+	time.Sleep(life + time.Second)
+	for name, s := range sockets {
+		got := s.exchange(`{"type":"request","request_id":3,"request":{"type":"fetch_cursor","cursor_id":1,"max_count":9}}`)
+		if strings.Contains(got, "private") != (name == "renewed") {
+			t.Errorf("the cursor of the %s token gives %s", name, got)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -68,9 +69,14 @@ const minStanding, maxStanding = 100 * time.Millisecond, 5 * time.Second
 
 // Standing returns what tells whether the rows of a call may still be handed out.
 // It fails once the token has ended, or the database is suspended or deleted. It is for one goroutine.
-func (g *Controller) Standing(grant Grant) func() error {
+// A client that can renew its token has its latest grant in renewed, which is otherwise nil.
+func (g *Controller) Standing(opener Grant, renewed *atomic.Pointer[Grant]) func() error {
 	due := time.Now().Add(minStanding)
 	return func() error {
+		grant := opener
+		if renewed != nil {
+			grant.token = grant.token.RenewedBy(renewed.Load().token)
+		}
 		if g.Secure() {
 			if err := g.revocations.Judge(grant.token); err != nil {
 				return err

@@ -171,7 +171,7 @@ func (c *conn) read(session *session) error {
 		if session.greeted {
 			deadline.Reset(admission.TransferTime(c.server.controller.MaxBody()))
 		}
-		frame, hold, err := c.readFrame(session.grant, r)
+		frame, hold, err := c.readFrame(*session.grant.Load(), r)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/coder/websocket"
 
@@ -31,7 +32,7 @@ type session struct {
 	conn    *conn
 	greeted bool
 	token   string
-	grant   admission.Grant // as of the hello
+	grant   atomic.Pointer[admission.Grant] // as of the last hello; cursors read it too
 
 	streams map[int32]*stream
 	cursors map[int32]*cursor // at most one for each stream
@@ -46,10 +47,12 @@ type storedSQL struct {
 }
 
 func newSession(c *conn) *session {
-	return &session{
+	s := &session{
 		conn: c, stored: map[int32]*storedSQL{},
 		streams: map[int32]*stream{}, cursors: map[int32]*cursor{},
 	}
+	s.grant.Store(new(admission.Grant))
+	return s
 }
 
 func ok(requestType string) hrana.RawAnswer {
@@ -83,7 +86,7 @@ func (s *session) handle(m hrana.Message, frameSize int, hold admission.Hold) er
 		return protocolError("an id is in use already")
 	}
 	var err error
-	if j.room, err = s.conn.reserve(s.grant, s.cost(m, frameSize)); err != nil {
+	if j.room, err = s.conn.reserve(*s.grant.Load(), s.cost(m, frameSize)); err != nil {
 		j.hold.Release()
 		return err
 	}
@@ -131,7 +134,8 @@ func (s *session) hello(token string) error {
 		c.send(append(message, '}'))
 		return &violation{status, p.Message}
 	}
-	s.greeted, s.token, s.grant = true, token, grant
+	s.greeted, s.token = true, token
+	s.grant.Store(&grant)
 	c.token.Store(&token)
 	c.send([]byte(`{"type":"hello_ok"}`))
 	return nil
@@ -215,7 +219,7 @@ func (s *session) onStream(j *job) hrana.RawAnswer {
 		j.stored = append(j.stored, s.stored[id].request)
 	}
 	if j.Type == hrana.MsgOpenCursor {
-		j.cursor = &cursor{id: j.CursorID, stream: st, standing: s.conn.server.controller.Standing(j.grant)}
+		j.cursor = &cursor{id: j.CursorID, stream: st, standing: s.conn.server.controller.Standing(j.grant, &s.grant)}
 		st.cursor, s.cursors[j.CursorID] = j.cursor, j.cursor
 	}
 	st.enqueue(j)
