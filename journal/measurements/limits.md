@@ -1,7 +1,7 @@
 # Limits that break no promise
 
 The documents state many limits. Each that takes a promise back is a bug, and is among the
-[known issues](../../docs/known-issues.md) until it is fixed. These look as if they might, and do not. They were judged by reading,
+[known issues](../../README.md#known-issues) until it is fixed. These look as if they might, and do not. They were judged by reading,
 unless a row says otherwise.
 
 | The limit | Why it is no breach |

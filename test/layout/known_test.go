@@ -18,7 +18,7 @@ const repository = "../.."
 
 func TestEveryOpenBugIsListedAndTested(t *testing.T) {
 	places := map[string]map[string]bool{
-		"docs/known-issues.md":                listedBugs(t),
+		"the README's known issues":           listedBugs(t),
 		"the journal, with the status open":   openBugs(t),
 		"the tests that call knownbug.Expect": expectedBugs(t),
 	}
@@ -44,12 +44,13 @@ func readFile(t *testing.T, path string) string {
 
 // listedBugs goes by the first link of each bullet to a bug's file.
 func listedBugs(t *testing.T) map[string]bool {
-	_, section, found := strings.Cut(readFile(t, repository+"/docs/known-issues.md"), "\n## Open bugs\n")
+	_, section, found := strings.Cut(readFile(t, repository+"/README.md"), "\n## Known issues\n")
 	if !found {
-		t.Fatal("docs/known-issues.md has no section of open bugs")
+		t.Fatal("the README has no section of known issues")
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
-	link := regexp.MustCompile(`\(\.\./journal/bugs/([\w-]+)\.md\)`)
+	section, _, _ = strings.Cut(section, "\n### Without a test\n")
+	link := regexp.MustCompile(`\(journal/bugs/([\w-]+)\.md\)`)
 	bugs := map[string]bool{}
 	for _, bullet := range strings.Split(section, "\n- ")[1:] {
 		switch match := link.FindStringSubmatch(bullet); {
