@@ -8,6 +8,8 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [damage.md](damage.md): what counts as damage, and what the log can lose and go on.
 - [salvage.md](salvage.md): plain files from whatever is left.
 - [backup.md](backup.md): one upload a node, and the bucket's listing as the only index.
+- [lives-of-a-name.md](lives-of-a-name.md): which database had a name when, and how a deletion is saved.
+- [backup-reserve.md](backup-reserve.md): a second holder for what is not saved.
 - [restore-in-place.md](restore-in-place.md): a restore is one write, and needs no fence.
 - [page-deltas.md](page-deltas.md): diffing, hashing and flushing pages.
 - [lazy-files.md](lazy-files.md): when a database's file is written, and trusted again after a crash.
@@ -35,6 +37,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 
 **SQL**
 
+- [migration-rules.md](migration-rules.md): what a migration does to foreign keys.
 - [sqlite-binding.md](sqlite-binding.md): getting SQLite into the binary, and the traps in its sandbox.
 - [sqlite-version.md](sqlite-version.md): which release has the fewest faults, and repairing what another wrote.
 - [erasure.md](erasure.md): keeping deleted rows out of reads and exports.
@@ -75,6 +78,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 
 **The cluster**
 
+- [judging-tokens.md](judging-tokens.md): one judge of a token, as its act takes effect.
 - [founding.md](founding.md): one command line that founds, restarts and rejoins.
 - [status.md](status.md): accounting for every database without waking one, and room for repair.
 - [disk-space.md](disk-space.md): counting what a disk has been promised, and who may use the reserve.

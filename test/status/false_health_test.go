@@ -66,7 +66,17 @@ func TestTheDatabasesOfASilentCellAreCounted(t *testing.T) {
 	}
 	var before overview
 	asked := c.Nodes[0]
-	c.must(asked.Admin(http.MethodGet, "/v1/status", nil, &before))
+	c.Eventually("every database counts under one leader", func() error {
+		c.must(asked.Admin(http.MethodGet, "/v1/status", nil, &before))
+		led := 0
+		for _, n := range before.Nodes {
+			led += n.Leaders
+		}
+		if led != before.Databases {
+			return fmt.Errorf("the status is %+v", before)
+		}
+		return nil
+	})
 	var silent []*harness.Node
 	var unasked *harness.Node
 	lost := 0
