@@ -153,7 +153,7 @@ func (c *Cluster) followRevocations(ctx context.Context) {
 func (c *Cluster) askAround(ctx context.Context, heardHalf func()) auth.Awareness {
 	ctx, cancel := context.WithTimeout(ctx, pullPatience)
 	defer cancel()
-	v, departed := c.members.View(), c.env.Host.Departed()
+	v, departed := c.members.View(), c.env.Host.Departed(false)
 	mates := slices.DeleteFunc(slices.Clone(v.Mates), v.GivenUp)
 	half, more := int64(len(mates)/2+1), int64(len(mates)+1) // this node counts too
 	if v.Self.Cell != v.Root.Cell {

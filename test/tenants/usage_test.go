@@ -203,6 +203,7 @@ func TestUsageSaysSoTooIfTheDiskIsLost(t *testing.T) {
 	}
 	leader := c.Node(described.Leader)
 	leader.Kill()
+	time.Sleep(3 * time.Second) // for its mates to find its port closed
 	leader.Wipe()
 	leader.Start()
 	c.Eventually("it is incomplete", func() error {

@@ -90,7 +90,7 @@ func (l *Ledger) watchMates() {
 	if v == nil {
 		return
 	}
-	now, departed := map[string]mate{}, l.Host.Departed()
+	now, departed := map[string]mate{}, l.Host.Departed(true)
 	for _, name := range v.Mates {
 		m := mate{l.Host.Incarnations(name), l.gaps.mates[name].day, slices.Contains(departed, name)}
 		if l.Host.Peer(name) == multiraft.PeerUp {
