@@ -82,6 +82,7 @@ type executor struct {
 	emptyCommit step   // of txn, once it has ended with nothing written; zero when recorded
 	vain        Intent // see foresee
 	refusedOne  bool   // a statement of this call has met the stream's ending, or caused it
+	refusedOff  bool   // a request was refused as in vain, and the call has a PRAGMA foreign_keys = OFF
 	changed     bool   // the call has had an INSERT, an UPDATE or a DELETE
 	storedRead  int    // see [Intent]
 
@@ -246,7 +247,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.onlyRead, x.commitUnrecorded, x.stuck = true, false, false
 	x.bill.RowsWritten, x.bill.RowsReturned = 0, 0
 	x.offClock, x.mask = false, x.call.maskErrors(&x.stream, &x.pipeline)
-	x.vain, x.refusedOne, x.changed, x.storedRead = x.foresee(), false, false, 0
+	x.vain, x.refusedOne, x.refusedOff, x.changed, x.storedRead = x.foresee(), false, false, false, 0
 	if c.txn == nil && x.stream.step.txn != 0 {
 		x.stream.ended = cmp.Or(c.ended, lost)
 	}
@@ -262,6 +263,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	}
 	x.out.Reset(x.buffer, x.call.Kind == Cursor)
 	conn.Enter(x.stream.session)
+	conn.Refills().SetElsewhere(x)
 	conn.StartClock(x.m.options.MaxCallTime)
 	conn.SetImpatient(c.canDivert)
 	x.setAccess()
@@ -401,6 +403,7 @@ func (x *executor) request(r *hrana.Request) {
 	}
 	err := x.refuseInVain(r)
 	if err != nil {
+		x.noteRefusedOff()
 		x.onlyRead = false
 		code, message := x.describeError(err)
 		x.stream.failRequest(&x.out, r, code, message)

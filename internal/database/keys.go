@@ -17,12 +17,13 @@ import (
 // A keyTable is the leader's view of the table that keyrow.go describes. It lives as long as the
 // connection, and reads the table only once it is asked something.
 type keyTable struct {
-	m       *Manager
-	head    *pages.Head // needed only if conn may be in a tenant's transaction
-	conn    *sqlite.Conn
-	maxSize int64        // of the database, as conn has it
-	spare   *sqlite.Conn // see query
-	onSpare bool         // until closeSpare, also outside a transaction
+	m          *Manager
+	head       *pages.Head // needed only if conn may be in a tenant's transaction
+	conn       *sqlite.Conn
+	maxSize    int64             // of the database, as conn has it
+	spare      *sqlite.Conn      // see query
+	onSpare    bool              // until closeSpare, also outside a transaction
+	unrecorded *unrecordedPragma // needed only if conn runs tenants' writes
 
 	opened   bool // the next three are known, and spent can be used
 	exists   bool

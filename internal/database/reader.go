@@ -242,5 +242,9 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 	}
 	first := r.first
 	r.first = step{}
-	return x.run(r.t, j, r.conn, conditions{source: r.snapshot, txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
+	response, txn, err := x.run(r.t, j, r.conn, conditions{source: r.snapshot, txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
+	if err == nil {
+		r.t.strayPragma.note(r.t.m, x.wordForOthers())
+	}
+	return response, txn, err
 }

@@ -14,7 +14,6 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 		empty, fill  = "DELETE FROM p;", "INSERT INTO p VALUES (1, 'b');"
 		copies       = "CREATE TABLE x AS SELECT * FROM p;"
 		refused      = "SQLITE_CONSTRAINT 1"
-		inVain       = "SQLITE_MISUSE 1"
 		kept, letsGo = "ok 1", "ok 0"
 	)
 	for _, action := range []string{"CASCADE", "SET NULL"} {
@@ -26,12 +25,16 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{"BEGIN;" + off + empty + fill + "DELETE FROM c WHERE p NOT IN (SELECT id FROM p); END", refused},
 			{"BEGIN;" + off + copies + "DELETE FROM p WHERE id IN (SELECT id FROM x);" + fill + "END", refused},
 			{"BEGIN;" + off + copies + "INSERT OR REPLACE INTO p SELECT * FROM x; END", refused},
-			{off + "|" + empty, inVain},
-			{off + copies + "|" + empty, inVain},
-			{off + "|" + copies + "|!" + empty, inVain},
-			{off + "|BEGIN;" + empty + fill + "COMMIT", inVain},
-			{"BEGIN;" + off + copies + "COMMIT|" + empty, inVain},
-			{off + "|" + on + "|" + off + "|!" + empty, inVain},
+			{off + "|" + empty, refused},
+			{off + "|" + copies + "|!" + empty, refused},
+			{off + "|BEGIN;" + empty + fill + "COMMIT", refused},
+			{"BEGIN;" + off + copies + "COMMIT|" + empty, refused},
+			{off + "|" + on + "|" + off + "|!" + empty, refused},
+			{off + copies + "|" + empty, refused},
+			{off + "SELECT 1|" + empty, refused},
+			{"BEGIN;" + off + "|" + empty, refused},
+			{off + "BEGIN|" + empty, refused},
+			{off + "SELECT 1; PRAGMA legacy_alter_table = ON|!" + empty, refused},
 
 			{off + "BEGIN;" + off + empty + fill + "COMMIT", kept},
 			{"BEGIN;" + off + "SAVEPOINT s;" + empty + "ROLLBACK TO s; COMMIT", kept},
@@ -39,6 +42,12 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{"BEGIN;" + off + empty + fill + "DELETE FROM c; COMMIT", letsGo}, // as fixtures are loaded
 			{"BEGIN;" + off + on + empty + "COMMIT", letsGo},
 			{copies + empty + fill, letsGo},
+			{off + "|DELETE FROM c|" + empty, letsGo},
+			{off + "|DELETE FROM p WHERE id = 1", letsGo},
+			{off + "|" + on + empty, letsGo},
+			{off + "|" + on + "|!" + empty, letsGo},
+			{off + "|" + off + "UPDATE p SET name = 1|" + empty, letsGo},
+			{off + "|DROP TABLE p|" + empty, letsGo}, // as that error advises
 		} {
 			h := newFamily(t, action)
 			var got string
@@ -48,9 +57,7 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 					h.depose(multiraft.ErrNotApplied, false)
 				}
 				s := h.client()
-				if got, _, _ = strings.Cut(s.read(s.send(sequence(part), closeStream)), " "); got != "ok" {
-					break
-				}
+				got, _, _ = strings.Cut(s.read(s.send(sequence(part), closeStream)), " ")
 			}
 			s := h.client()
 			if got += " " + s.read(s.send("SELECT count(p) FROM c")); got != c[1] {
@@ -75,4 +82,13 @@ func TestAnIgnoredPragmaIsRememberedFromCallToCall(t *testing.T) {
 	}
 	s.expect("SQLITE_CONSTRAINT ok", "COMMIT", "ROLLBACK")
 	h.expect("1 ok 0", "SELECT count(*) FROM c", "DELETE FROM p", "SELECT count(*) FROM c")
+}
+
+func TestAStrayPragmaCountsWhileAnotherStreamWrites(t *testing.T) {
+	h := newFamily(t, "CASCADE")
+	writer := h.client()
+	writer.expect("ok", "BEGIN IMMEDIATE")
+	h.expect("SQLITE_MISUSE ok", "PRAGMA foreign_keys = OFF", closeStream)
+	writer.expect("ok", "COMMIT")
+	h.expect("SQLITE_CONSTRAINT", "DELETE FROM p")
 }

@@ -120,6 +120,9 @@ func compareWithStock(t *testing.T, seed uint64) {
 				call = append(call, "ROLLBACK")
 			}
 			call = append(call, "SELECT 1")
+			if slices.Contains(call, "PRAGMA foreign_keys = 0") { // or it may be taken to be meant for other streams
+				call = append(call, "PRAGMA foreign_keys = 1")
+			}
 			w.call.Key, call = fmt.Sprint(n), append(call, closeStream)
 		}
 		if writer == nil && rng.IntN(30) == 0 {

@@ -19,12 +19,13 @@ type tenant struct {
 	calls     counter // unanswered
 	callBytes counter
 
-	snapshots snapshots
-	debts     debts
-	meter     meter
-	large     large
-	suspended suspendedAt
-	ended     endedTokens
+	snapshots   snapshots
+	debts       debts
+	strayPragma unrecordedPragma
+	meter       meter
+	large       large
+	suspended   suspendedAt
+	ended       endedTokens
 
 	slot
 

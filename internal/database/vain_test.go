@@ -101,17 +101,36 @@ func TestOldNodesCanStillBeAskedAboutATransactionInDoubt(t *testing.T) {
 }
 
 func TestAPragmaThatOneCallHasUsedIsNotMissedByTheNext(t *testing.T) {
-	for rest, told := range map[string]string{"; UPDATE p SET name = 'b'": "ok", "": "SQLITE_MISUSE"} {
-		t.Run(told, func(t *testing.T) {
-			h := newFamily(t, "CASCADE")
-			h.expect(told+" ok", sequence("PRAGMA foreign_keys = OFF"+rest), closeStream)
-			var broken error
-			if c := h.client(); c.read(c.send("DELETE FROM p", "SELECT count(*) FROM c")) == "ok 0" {
-				broken = errors.New("the children are gone")
-			}
-			knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
-		})
+	h := newFamily(t, "CASCADE")
+	h.expect("ok ok", sequence("PRAGMA foreign_keys = OFF; UPDATE p SET name = 'b'"), closeStream)
+	var broken error
+	if c := h.client(); c.read(c.send("DELETE FROM p", "SELECT count(*) FROM c")) == "ok 0" {
+		broken = errors.New("the children are gone")
 	}
+	knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
+}
+
+func TestARefillThatIgnoresTheRefusalOfItsPragmaKeepsTheChildren(t *testing.T) {
+	for _, from := range []Client{GoDriver, Native, Serverless} {
+		h := newFamily(t, "CASCADE")
+		same, other := h.client(), h.client()
+		same.expectFrom(from, "SQLITE_MISUSE", "PRAGMA foreign_keys = OFF")
+		for _, c := range []*client{same, other, other} {
+			c.expectFrom(from, "SQLITE_CONSTRAINT", "DELETE FROM p")
+		}
+		h.expect("1 ok ok 0", "SELECT count(*) FROM c", "PRAGMA foreign_keys = ON", "DELETE FROM p", "SELECT count(*) FROM c")
+	}
+}
+
+func TestADeletionOfSomeRowsAfterARefusedPragmaKeepsTheChildren(t *testing.T) {
+	h := newFamily(t, "CASCADE")
+	c := h.client()
+	c.expectFrom(GoDriver, "SQLITE_MISUSE", "PRAGMA foreign_keys = OFF")
+	var broken error
+	if c.read(c.send("DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")) == "ok 0" {
+		broken = errors.New("the children are gone")
+	}
+	knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
 }
 
 func TestNoWriteJoinsAScriptWithoutItsCommit(t *testing.T) {

@@ -57,7 +57,7 @@ func (t *tenant) connect() error {
 			t.large.file = nil
 			return err
 		}
-		t.conn, t.keys = conn, &keyTable{m: t.m, head: t.head, conn: conn}
+		t.conn, t.keys = conn, &keyTable{m: t.m, head: t.head, conn: conn, unrecorded: &t.strayPragma}
 	}
 	// A transaction keeps the limit that it began with.
 	if size := cmp.Or(t.settings.MaxSize, o.MaxSize); size != t.keys.maxSize && t.txn == nil {
@@ -136,6 +136,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		canDivert: (t.txn == nil || t.txn.movable) && !j.needsWriter && (refused || !x.seemsToWrite()),
 	})
 	t.loan.set(false)
+	word := x.wordForOthers()
 	j.staysInLine = j.staysInLine || t.txn != nil || txn != nil
 	switch {
 	case err != nil:
@@ -153,6 +154,11 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		}
 		err = t.keys.recordKey(&j.Call, response, x.buffer, slack)
 		j.recorded = err == nil
+	}
+	if word != sqlite.NoWord && err == nil {
+		if t.strayPragma.note(t.m, word); txn == nil && t.leadership.Admit(true) == nil && writeRefusal == nil {
+			err = t.keys.recordPragma(word)
+		}
 	}
 	large := t.large.wrote()
 	if large && err == nil {

@@ -335,7 +335,7 @@ type Session struct {
 	NoForeignKeys   bool
 	// ChoseForeignKeys says that NoForeignKeys was asked for, whichever it is.
 	ChoseForeignKeys bool
-	// IgnoredKeysOff says that its last PRAGMA foreign_keys was an OFF inside a transaction.
+	// IgnoredKeysOff says that its last PRAGMA foreign_keys was an OFF inside a transaction, or a refused one.
 	IgnoredKeysOff bool
 	// DeferForeignKeys is for the next transaction. Once that has begun, the connection keeps it.
 	DeferForeignKeys bool
@@ -352,7 +352,7 @@ func (c *Conn) Enter(s Session) {
 		c.setOption(enforceForeignKeys, c.foreignKeys)
 		c.forgetStatements() // which may now fire other triggers, and the guard must see those
 	}
-	c.chosen, c.refill.ignored = s.ChoseForeignKeys, s.IgnoredKeysOff
+	c.chosen, c.refill.ignored, c.refill.word = s.ChoseForeignKeys, s.IgnoredKeysOff, NoWord
 	c.setSwitches(s.Switches)
 	if s.DeferForeignKeys {
 		c.fault = cmp.Or(c.fault, c.configureWith("PRAGMA defer_foreign_keys = ON"))

@@ -53,6 +53,7 @@ func (s *Stmt) dropTable() error {
 		}
 		restore, err := c.Schema().GuardDrop(s.dropped, c.chosen)
 		if err != nil {
+			c.refill.word, c.refill.wordAfter = KeysOn, 0 // as the error tells it
 			return err
 		}
 		defer restore()

@@ -14,9 +14,12 @@ type Setting struct {
 	on   bool
 }
 
+// ForeignKeysOff is the one whose lack can cost rows.
+var ForeignKeysOff = Setting{"foreign_keys", false}
+
 // Settings are those without which a statement succeeds with another effect. Without the others it fails.
 var Settings = [...]Setting{
-	{"foreign_keys", false}, {"query_only", true}, {"recursive_triggers", true}, {"legacy_alter_table", true},
+	ForeignKeysOff, {"query_only", true}, {"recursive_triggers", true}, {"legacy_alter_table", true},
 }
 
 func (s Setting) String() string {

@@ -1,6 +1,6 @@
 # Changing a table
 
-Since this was written, a stray PRAGMA is [refused, and no longer remembered](../bugs/refill-after-a-missed-pragma-empties-children.md).
+Since this was written, a stray PRAGMA is [refused as well as remembered](../bugs/refill-after-a-missed-pragma-empties-children.md).
 
 libSQL's `ALTER COLUMN` edits the table's definition in place, and then converts and checks its rows.
 `DROP TABLE` changes another table's rows only if its own stream has asked for that, and it cannot be part of a rebuild.

@@ -97,7 +97,7 @@ func (c DB) Kept(s Stake) bool {
 func (s Stake) Loss() *result.Error {
 	return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf(
 		"emptying %[1]s would %[2]s the rows of %[3]s that refer to it, since PRAGMA foreign_keys = OFF has "+
-			"no effect inside a transaction. To keep them, send it in the same call, ahead "+
+			"no effect inside a transaction, on another stream, or if refused. To keep them, send it in the same call, ahead "+
 			"of any BEGIN. To let them go, empty %[3]s first, or send PRAGMA foreign_keys = ON first",
 		s.key.parent, s.key.onDelete, s.Child)}
 }
