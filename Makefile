@@ -3,10 +3,10 @@
 
 CORES := $(shell nproc)
 # With cores to spare, the checks that start no cluster run side by side.
-SIDE_BY_SIDE ?= $(shell echo $$(( $(CORES) < 16 ? 1 : 4 )))
-# The tests of sim and of database run one after another, so several processes share them out.
-SIM_SHARDS      ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
-DATABASE_SHARDS ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
+SIDE_BY_SIDE ?= $(shell echo $$(( $(CORES) < 16 ? 1 : 5 )))
+# The tests of sim, database and saver run one after another, so several processes share them out.
+SIM_SHARDS  ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
+RACE_SHARDS ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 
 # The tests under test/ start whole clusters, so they get about eight cores to a package.
 CLUSTERS ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
@@ -24,7 +24,7 @@ export GOFLAGS := $(shell go env GOFLAGS) -tags=$(TAGS)
 # Where scripts/install-deps.sh puts a newer Node.js if the system's is too old.
 export PATH := $(CURDIR)/bin/node/node_modules/.bin:$(PATH)
 
-.PHONY: build release demo quick test deps lint unit sim race race-database cluster soak fuzz clean
+.PHONY: build release demo quick test deps lint unit sim race race-database race-saver cluster soak fuzz clean
 
 build:
 	go build -trimpath -o "$(BINARY)" ./cmd/flotilla
@@ -53,7 +53,7 @@ quick: deps
 	go test ./test/layout
 
 test: deps
-	$(MAKE) -j $(SIDE_BY_SIDE) --output-sync=target lint unit sim race-database race
+	$(MAKE) -j $(SIDE_BY_SIDE) --output-sync=target lint unit sim race-database race-saver race
 	$(MAKE) cluster
 
 deps:
@@ -79,10 +79,13 @@ sim:
 # A simulation has one goroutine, and would take a quarter of an hour to show no race. That of
 # the control plane has many, but is too slow as well: give it -race by hand, with -run Faults.
 race:
-	go test -timeout 30m -race $$(go list ./cmd/... ./internal/... | grep -v -e /sim$$ -e /simulation$$ -e /database$$)
+	go test -timeout 30m -race $$(go list ./cmd/... ./internal/... | grep -v -e /sim$$ -e /simulation$$ -e /database$$ -e /saver$$)
 
 race-database:
-	scripts/shard.sh $(DATABASE_SHARDS) ./internal/database -timeout 30m -race
+	scripts/shard.sh $(RACE_SHARDS) ./internal/database -timeout 30m -race
+
+race-saver:
+	scripts/shard.sh $(RACE_SHARDS) ./internal/backup/saver -timeout 30m -race
 
 # Never cached: these depend on a binary and on packages that `go test` cannot see.
 cluster:

@@ -119,8 +119,8 @@ func (m *Members) Run(ctx context.Context) error {
 
 // save records the view as it is by then.
 func (m *Members) save() error {
-	m.saving.Lock()
-	defer m.saving.Unlock()
+	m.saving <- struct{}{}
+	defer m.saving.Free()
 	return m.write(m.View().Topology)
 }
 

@@ -59,8 +59,8 @@ func (m *Members) ReplaceRoot(ctx context.Context, old uint64, root topology.Sys
 	if err := m.WriteRoot(ctx, t); err != nil {
 		return err
 	}
-	m.saving.Lock()
-	defer m.saving.Unlock()
+	m.saving <- struct{}{}
+	defer m.saving.Free()
 	if err := m.write(t); err != nil {
 		return fmt.Errorf("writing %s: %w", record.File, err)
 	}
