@@ -2,6 +2,7 @@ package saver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -25,9 +27,11 @@ import (
 
 // A world has real savers, deltas and files, on a simulated clock and a model of replication.
 type world struct {
-	t       *testing.T
-	rng     *rand.Rand
-	dir     string
+	t   *testing.T
+	rng *rand.Rand
+	dir string
+	// routes has a link to dir for each node that may lose it alone.
+	routes  map[int]string
 	archive *backup.Archive
 
 	mu              sync.Mutex
@@ -115,8 +119,10 @@ func (w *world) startWith(number int, spoolDir string) *node {
 	n := &node{world: w, number: number, spool: spoolDir}
 	spool, err := disk.NewOS(n.spool)
 	must(w.t, err)
+	location, err := store.Parse(strings.Replace(w.archive.Location().String(), w.dir, cmp.Or(w.routes[number], w.dir), 1))
+	must(w.t, err)
 	n.Saver = New(Options{
-		Archive: w.archive.Location(), Node: fmt.Sprint("n", number), Source: (*nodeSource)(n), Log: slog.New(slog.DiscardHandler),
+		Archive: location, Node: fmt.Sprint("n", number), Source: (*nodeSource)(n), Log: slog.New(slog.DiscardHandler),
 		SpoolLimit: 1 << 20, Spare: (*nodeSource)(n).spare,
 		Spool: backup.SpoolDisk{FS: spool, Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
 	})
