@@ -39,11 +39,8 @@ func persist(ctx context.Context, step func() error) error {
 // is that of the file's state, to which they can then be undone. After an error the file is of no use.
 func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer,
 	bookmark string) error {
-	if m.noneKnown() {
-		return nil
-	}
 	var c *catalog
-	if err := persist(ctx, func() (err error) { c, err = m.readingFor(ctx, name); return err }); err != nil {
+	if err := persist(ctx, func() (err error) { c, err = m.readingForNew(ctx, name); return err }); err != nil {
 		return systemsql.Harmless(err)
 	}
 	h := c.uncontested()
@@ -70,6 +67,15 @@ func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.
 			cluster.ErrNotApplied, name, err)
 	}
 	return nil
+}
+
+// readingForNew is readingFor, but lets a cell that knows of no migration go on without the root.
+func (m *Migrator) readingForNew(ctx context.Context, database string) (*catalog, error) {
+	c, err := m.readingFor(ctx, database)
+	if err != nil && m.noneKnown() {
+		return new(catalog), nil
+	}
+	return c, err
 }
 
 // noneKnown reports whether this node has never heard of a released migration.
@@ -114,10 +120,7 @@ func (m *Migrator) CatchUp(ctx context.Context, database string) error {
 // bringLevel is CatchUp for any database.
 func (m *Migrator) bringLevel(ctx context.Context, database string) error {
 	return persist(ctx, func() error {
-		c, err := m.readingFor(ctx, database)
-		if err != nil && m.noneKnown() { // a cell goes on without the root
-			return nil
-		}
+		c, err := m.readingForNew(ctx, database)
 		if err != nil || len(c.released()) == 0 {
 			return err
 		}

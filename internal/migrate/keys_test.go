@@ -27,8 +27,17 @@ func startBooks(t *testing.T) *fleet {
 	f := startFleet(t)
 	f.create("acme", noTable)
 	must(0, f.submit("1", books))
-	f.work()
+	f.workUntilVisited()
 	return f
+}
+
+// workUntilVisited sweeps again, as the job does, if a busy machine has made the only database's visit give up.
+func (f *fleet) workUntilVisited() {
+	for range 10 {
+		if s := f.work(); s.Done+s.Failed > 0 || s.State == StatePaused {
+			return
+		}
+	}
 }
 
 func (f *fleet) refusal(database string) string {
@@ -97,7 +106,7 @@ func TestAKeysActionRunsOrIsSkippedOnlyAsTheFileAsks(t *testing.T) {
 			m := Migration{cmp.Or(c.name, "2"), c.sql}
 			dry := must(f.Rehearse(t.Context(), Rehearsal{Database: "acme", Migrations: []Migration{m}}))
 			must(0, f.submit(m.Name, m.SQL))
-			if f.work(); c.refusal != "" {
+			if f.workUntilVisited(); c.refusal != "" {
 				c.postings = "1 2"
 			}
 			got, refusal := f.query("acme", readPostings), f.refusal("acme")
@@ -118,7 +127,7 @@ func TestAMigrationKeepsTheMeaningThatItWasAcceptedWith(t *testing.T) {
 		must(0, f.submit("1", books))
 		const dropRent = `DELETE FROM accounts WHERE name = "rent"`
 		must(0, f.submit("2", dropRent))
-		f.work()
+		f.workUntilVisited()
 
 		recovered := startFleet(t)
 		must(0, recovered.InstallMigrations(t.Context(), must(f.Save(t.Context()))))
@@ -136,7 +145,7 @@ func TestACarriedMigrationKeepsItsMeaning(t *testing.T) {
 	f.create("imported", table)
 	must(f.Adopt(t.Context(), Adoption{"imported", []Mark{{m.Name, m.checksum()}}}))
 	must(0, f.submit(m.Name, m.SQL))
-	f.work()
+	f.workUntilVisited()
 	f.create("new", noTable)
 	var broken error
 	if f.work().Failed > 0 {

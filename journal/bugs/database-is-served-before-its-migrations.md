@@ -15,3 +15,6 @@ The later attempt remains, for a migration that was released meanwhile. It is no
 **Cost.** With migrations, a new database is sent to its nodes as a file. They run at the node that takes the request, for up to 15 minutes. A creation fails if that node can learn neither from the root nor from its shard what they are.
 
 **Found by.** The tester of the operator's tools, and the reader of the project's own list of known bugs.
+
+The first version gave a file nothing if its node had yet to hear of any migration, as for a moment after the first. `cli.TestNoClientSeesADatabaseAheadOfItsMigrations`
+failed 6 of 24 runs for that. Now a creation always asks, which costs one more read of the root or its copy.
