@@ -27,7 +27,7 @@ type Intent struct {
 	at, opened position
 	opensLast  bool                           // no statement follows the Opener
 	unused     [len(sqlite.Settings)]position // of each that no statement follows
-	keysOff    bool                           // one of them turns foreign keys off
+	keysOff    bool                           // one of them turns foreign keys off, outside a transaction
 	storedRead int                            // bytes of stored scripts
 }
 
