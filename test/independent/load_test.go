@@ -75,7 +75,7 @@ func newLoad(c *cluster) *load {
 	for i := range *databases {
 		db := &ledger{name: fmt.Sprint(ledgerPrefix, i)}
 		c.await(db.name+" to be created", func() bool {
-			created := l.admin("PUT", "/v1/databases/"+db.name, seed)
+			created := l.admin("PUT", "/v1/databases/"+db.name+unmigrated, seed)
 			return created.Outcome == ok || created.Code == "ALREADY_EXISTS"
 		})
 		db.revoked = c.issue(db.name)

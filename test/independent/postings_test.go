@@ -158,7 +158,7 @@ func newRush(l *load) *rush {
 		imports.Go(func() error {
 			if !eventually(func() bool {
 				c := &call{}
-				l.send(c, "PUT", "/v1/databases/"+f.name, l.cluster.admin, "", file)
+				l.send(c, "PUT", "/v1/databases/"+f.name+unmigrated, l.cluster.admin, "", file)
 				return c.Outcome == ok || c.Code == "ALREADY_EXISTS"
 			}) {
 				return fmt.Errorf("VIOLATION %s could not be imported", f.name)
