@@ -21,14 +21,15 @@ type Intent struct {
 	Opener sqlite.Verb
 
 	nesting
-	ends       bool // one of them does end a transaction
-	hasOwn     bool // one of them begins one
-	wraps      bool // a later one ends that
-	at, opened position
-	opensLast  bool                           // no statement follows the Opener
-	unused     [len(sqlite.Settings)]position // of each that no statement follows
-	keysOff    bool                           // one of them turns foreign keys off, outside a transaction
-	storedRead int                            // bytes of stored scripts
+	ends           bool // one of them does end a transaction
+	hasOwn         bool // one of them begins one
+	wraps          bool // a later one ends that
+	at, opened     position
+	opensLast      bool                           // no statement follows the Opener
+	unused         [len(sqlite.Settings)]position // of each that no statement follows
+	keysOff        bool                           // one of them turns foreign keys off
+	keysOffOutside bool                           // and does so outside a transaction
+	storedRead     int                            // bytes of stored scripts
 }
 
 // A position is a statement's place in its call, from 1.

@@ -22,6 +22,10 @@ func (x *executor) noteRefusedOff() {
 	}
 }
 
+// refusedInTransaction reports whether such a PRAGMA lay in a transaction. Only the leader's memory then has it,
+// since a transaction that is rolled back changes no byte.
+func (x *executor) refusedInTransaction() bool { return x.refusedOff && !x.vain.keysOffOutside }
+
 // wordForOthers returns what the call that has run means for other streams.
 func (x *executor) wordForOthers() sqlite.KeysWord {
 	committed := x.conn.Commits() != x.commits

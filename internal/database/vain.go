@@ -45,7 +45,9 @@ func (i *Intent) followSettings(verb sqlite.Verb, head []byte) {
 	for n, setting := range sqlite.Settings {
 		switch setting.BearingOf(verb, head) {
 		case sqlite.Sets:
-			i.keysOff = i.keysOff || setting == sqlite.ForeignKeysOff && !i.open
+			if setting == sqlite.ForeignKeysOff {
+				i.keysOff, i.keysOffOutside = true, i.keysOffOutside || !i.open
+			}
 			if !i.open || !i.MayChange { // amid a transaction's work it is meant for no later one
 				i.unused[n] = i.at
 			}

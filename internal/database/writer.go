@@ -156,7 +156,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		j.recorded = err == nil
 	}
 	if word != sqlite.NoWord && err == nil {
-		if t.strayPragma.note(t.m, word); txn == nil && t.leadership.Admit(true) == nil && writeRefusal == nil {
+		if t.strayPragma.note(t.m, word); txn == nil && !x.refusedInTransaction() && t.leadership.Admit(true) == nil && writeRefusal == nil {
 			err = t.keys.recordPragma(word)
 		}
 	}
