@@ -51,13 +51,18 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 		} {
 			h := newFamily(t, action)
 			var got string
-			for part := range strings.SplitSeq(c[0], "|") {
+			parts := strings.Split(c[0], "|")
+			for i, part := range parts {
 				part, moves := strings.CutPrefix(part, "!")
 				if moves {
 					h.depose(multiraft.ErrNotApplied, false)
 				}
 				s := h.client()
 				got, _, _ = strings.Cut(s.read(s.send(sequence(part), closeStream)), " ")
+				inVain := part != off+"SELECT 1"
+				if i == 0 && len(parts) > 1 && (got == "SQLITE_MISUSE") != inVain {
+					t.Errorf("%s: %s: its first call got %q", action, c[0], got)
+				}
 			}
 			s := h.client()
 			if got += " " + s.read(s.send("SELECT count(p) FROM c")); got != c[1] {

@@ -176,7 +176,11 @@ func TestUsageSaysThatACrashHasLostCounts(t *testing.T) {
 	}
 }
 
-func TestUsageSaysSoTooIfTheDiskIsLost(t *testing.T) {
+func TestUsageSaysSoTooIfTheDiskIsLost(t *testing.T) { loseDiskAndUsage(t, 0) }
+
+func TestUsageSaysSoThoughMatesFoundThePortClosed(t *testing.T) { loseDiskAndUsage(t, 3*time.Second) }
+
+func loseDiskAndUsage(t *testing.T, down time.Duration) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	create(c, "acme")
@@ -203,7 +207,7 @@ func TestUsageSaysSoTooIfTheDiskIsLost(t *testing.T) {
 	}
 	leader := c.Node(described.Leader)
 	leader.Kill()
-	time.Sleep(3 * time.Second) // for its mates to find its port closed
+	time.Sleep(down)
 	leader.Wipe()
 	leader.Start()
 	c.Eventually("it is incomplete", func() error {
