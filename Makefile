@@ -65,6 +65,7 @@ lint:
 	go mod tidy -diff
 	go vet ./...
 	go tool staticcheck ./...
+	go test -count 1 ./test/layout
 	@if curl -fsS -m 5 -o /dev/null https://vuln.go.dev/index/db.json 2>/dev/null; \
 		then go tool govulncheck ./...; \
 		else echo "govulncheck SKIPPED: its database cannot be reached"; fi
@@ -87,9 +88,9 @@ race-database:
 race-saver:
 	scripts/shard.sh $(RACE_SHARDS) ./internal/backup/saver -timeout 30m -race
 
-# Never cached: these depend on a binary and on packages that `go test` cannot see.
+# Never cached: these depend on a binary and on packages that `go test` cannot see. The two longest start first.
 cluster:
-	go test -timeout 40m -count 1 -p $(CLUSTERS) -parallel $(AT_ONCE) ./test/...
+	go test -timeout 40m -count 1 -p $(CLUSTERS) -parallel $(AT_ONCE) ./test/independent ./test/faults ./test/...
 
 # Tests named *Soak* skip themselves unless FLOTILLA_SOAK says how long to run.
 soak: deps fuzz

@@ -165,7 +165,7 @@ func (f *fleet) work() Status {
 }
 
 func (f *fleet) listing() Listing {
-	_, body, err := f.serveList(httptest.NewRequest("GET", "/", nil))
+	_, body, err := handlers{f.Migrator}.serveList(httptest.NewRequest("GET", "/", nil))
 	return must(body, err).(Listing)
 }
 

@@ -25,7 +25,12 @@ const failuresPerPage = 1000
 type Route = func(*http.Request) (status int, body any, err error)
 
 // Routes returns the HTTP API of migrations, by http.ServeMux pattern.
-func (m *Migrator) Routes() map[string]Route {
+func (m *Migrator) Routes() map[string]Route { return handlers{m}.routes() }
+
+// handlers turn requests into a Migrator's calls.
+type handlers struct{ *Migrator }
+
+func (m handlers) routes() map[string]Route {
 	routes := map[string]Route{
 		"GET /v1/migrations":                      m.serveList,
 		"POST /v1/migrations":                     m.serveSubmit,
@@ -57,7 +62,7 @@ func (m *Migrator) Routes() map[string]Route {
 	return routes
 }
 
-func (m *Migrator) serveSkip(r *http.Request, h history) error {
+func (m handlers) serveSkip(r *http.Request, h history) error {
 	db, err := cluster.ParseRef(r.PathValue("database"), r.URL.RawQuery)
 	if err != nil {
 		return err
@@ -105,12 +110,12 @@ func serveHoldChange(change func(ctx context.Context, database, id string) error
 	}
 }
 
-func (m *Migrator) serveHoldState(r *http.Request) (int, any, error) {
+func (m handlers) serveHoldState(r *http.Request) (int, any, error) {
 	state, err := m.HoldState(r.Context(), r.PathValue("database"))
 	return http.StatusOK, state, err
 }
 
-func (m *Migrator) serveList(r *http.Request) (int, any, error) {
+func (m handlers) serveList(r *http.Request) (int, any, error) {
 	c, err := m.store.read(r.Context())
 	if err != nil {
 		return 0, nil, err
@@ -119,12 +124,12 @@ func (m *Migrator) serveList(r *http.Request) (int, any, error) {
 	return http.StatusOK, Listing{statuses, c.withdrawn, c.held}, err
 }
 
-func (m *Migrator) serveWithdraw(r *http.Request) (int, any, error) {
+func (m handlers) serveWithdraw(r *http.Request) (int, any, error) {
 	name := r.PathValue("name")
 	return http.StatusOK, withdrawnStatus(name), m.Withdraw(r.Context(), name)
 }
 
-func (m *Migrator) serveApplied(r *http.Request) (int, any, error) {
+func (m handlers) serveApplied(r *http.Request) (int, any, error) {
 	names, err := m.Applied(r.Context(), r.PathValue("database"))
 	return http.StatusOK, map[string]any{"applied": names}, err
 }
@@ -134,7 +139,7 @@ func withdrawnStatus(name string) any {
 	return map[string]string{"name": name, "state": StateWithdrawn}
 }
 
-func (m *Migrator) serveSubmit(r *http.Request) (int, any, error) {
+func (m handlers) serveSubmit(r *http.Request) (int, any, error) {
 	var s Request
 	if err := decode(r, &s); err != nil {
 		return 0, nil, err
@@ -142,7 +147,7 @@ func (m *Migrator) serveSubmit(r *http.Request) (int, any, error) {
 	return http.StatusAccepted, map[string]string{"name": s.Name}, m.Submit(r.Context(), s.Submission, s.Only...)
 }
 
-func (m *Migrator) serveRehearse(r *http.Request) (int, any, error) {
+func (m handlers) serveRehearse(r *http.Request) (int, any, error) {
 	var rehearsal Rehearsal
 	if err := decode(r, &rehearsal); err != nil {
 		return 0, nil, err
@@ -154,7 +159,7 @@ func (m *Migrator) serveRehearse(r *http.Request) (int, any, error) {
 	return http.StatusOK, outcome, err
 }
 
-func (m *Migrator) serveAdopt(r *http.Request) (int, any, error) {
+func (m handlers) serveAdopt(r *http.Request) (int, any, error) {
 	var a Adoption
 	if err := decode(r, &a); err != nil {
 		return 0, nil, err
@@ -163,7 +168,7 @@ func (m *Migrator) serveAdopt(r *http.Request) (int, any, error) {
 	return http.StatusOK, map[string]bool{"adopted": adopted}, err
 }
 
-func (m *Migrator) serveStatus(r *http.Request) (int, any, error) {
+func (m handlers) serveStatus(r *http.Request) (int, any, error) {
 	name := r.PathValue("name")
 	c, err := m.store.read(r.Context())
 	if err != nil {
@@ -181,7 +186,7 @@ func (m *Migrator) serveStatus(r *http.Request) (int, any, error) {
 }
 
 // report is statuses for a client. One that hears of a release may count on it in every cell.
-func (m *Migrator) report(ctx context.Context, c *catalog, h history) ([]Status, error) {
+func (m handlers) report(ctx context.Context, c *catalog, h history) ([]Status, error) {
 	statuses, err := m.statuses(ctx, c, h)
 	if err == nil && len(h.released()) > 0 && (c.version != 0 || m.cluster.Size() > oneHome) {
 		err = systemsql.Harmless(m.store.updateCopies(ctx, ""))
@@ -191,7 +196,7 @@ func (m *Migrator) report(ctx context.Context, c *catalog, h history) ([]Status,
 
 // historyFor returns the history that ends in a request's migration. A correction takes the name of
 // the migration that it replaces, so a request may give the checksum too.
-func (m *Migrator) historyFor(r *http.Request) (history, error) {
+func (m handlers) historyFor(r *http.Request) (history, error) {
 	name := r.PathValue("name")
 	checksum, err := condition(r, "checksum")
 	if err != nil {
@@ -205,7 +210,7 @@ func (m *Migrator) historyFor(r *http.Request) (history, error) {
 }
 
 // thenStatus answers a change with the migration's Status after it.
-func (m *Migrator) thenStatus(change func(*http.Request, history) error) Route {
+func (m handlers) thenStatus(change func(*http.Request, history) error) Route {
 	return func(r *http.Request) (int, any, error) {
 		h, err := m.historyFor(r)
 		if err == nil {
@@ -235,7 +240,7 @@ type FailurePage struct {
 	Next     string    `json:"next"`
 }
 
-func (m *Migrator) serveFailures(r *http.Request) (int, any, error) {
+func (m handlers) serveFailures(r *http.Request) (int, any, error) {
 	h, err := m.store.historyTo(r.Context(), r.PathValue("name"))
 	if err != nil {
 		return 0, nil, err
