@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
@@ -149,10 +150,7 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	if len(m.files) == 0 && !m.retry && !m.resume && len(m.skip) == 0 {
 		return m.reportAll(ctx, l)
 	}
-	plan, err := folder.Plan(l)
-	if err == nil && m.appliedThrough != "" {
-		m.past, err = migrate.Through(l.Marks(m.files), m.appliedThrough)
-	}
+	plan, err := m.plan(ctx, folder, l)
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -174,6 +172,33 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	}
 	m.noteStrays(l, now)
 	return m.reportAll(ctx, now)
+}
+
+// plan also works out what --applied-through says.
+func (m *migrator) plan(ctx context.Context, folder migrate.Folder, l migrate.Listing) ([]migrate.Submission, error) {
+	plan, err := folder.Plan(l)
+	if err != nil || m.appliedThrough != "" {
+		l.Carried = m.carried(ctx)
+		plan, err = folder.Plan(l)
+	}
+	if err != nil || m.appliedThrough == "" {
+		return plan, err
+	}
+	if m.past, err = migrate.Through(l.Marks(m.files), m.appliedThrough); err != nil {
+		return nil, err
+	}
+	return plan, l.CheckAdoptable(ctx, m.files, m.past)
+}
+
+// carried returns the migrations that the first few databases say they have had. The cluster has the last word.
+func (m *migrator) carried(ctx context.Context) []string {
+	names, _ := m.allDatabases(ctx)
+	names = names[:min(len(names), migrate.Sampled)]
+	ctx, cancel := context.WithTimeout(ctx, doubtPatience)
+	defer cancel()
+	applied := make([][]string, len(names))
+	work.Each(names, migrate.Sampled, func(i int, name string) { applied[i], _ = m.AppliedMigrations(ctx, name) })
+	return slices.Concat(applied...)
 }
 
 func (m *migrator) runWithdraw(ctx context.Context) error {

@@ -25,9 +25,13 @@ const (
 	ledgerTable  = `libsql_flotilla_migrations (
 	name TEXT PRIMARY KEY, checksum TEXT NOT NULL, applied_at TEXT NOT NULL
 ) WITHOUT ROWID`
-	writeLedger = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, datetime('now'))`
-	takeLock    = `BEGIN IMMEDIATE`
-	readLedger  = `SELECT name, checksum FROM libsql_flotilla_migrations`
+	// The form of a row's time says under which rules its migration has run: only the earlier give whole seconds.
+	writeLedger  = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, datetime('now', 'subsec'))`
+	writeEarlier = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, datetime('now'))`
+	readEarlier  = `SELECT checksum FROM libsql_flotilla_migrations WHERE name = ? AND applied_at = datetime(applied_at)`
+
+	takeLock   = `BEGIN IMMEDIATE`
+	readLedger = `SELECT name, checksum FROM libsql_flotilla_migrations`
 
 	// checkDeferred turns into an error what only a COMMIT would find.
 	checkDeferred = `UPDATE libsql_flotilla_migrations SET checksum = NULL
@@ -114,7 +118,11 @@ func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 			// As a commit would.
 			steps = append(steps, hrana.SQL(checkDeferred), hrana.SQL("PRAGMA defer_foreign_keys = OFF"))
 		}
-		steps = append(steps, hrana.SQL(writeLedger, s.name, s.checksum))
+		write := writeLedger
+		if len(s.earlier.statements) > 0 {
+			write = writeEarlier
+		}
+		steps = append(steps, hrana.SQL(write, s.name, s.checksum))
 		body, check := s.earlier.steps(s.name)
 		if len(s.body.Steps) > 0 {
 			text, _ := json.Marshal(s.body)

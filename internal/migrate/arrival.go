@@ -53,10 +53,7 @@ func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.
 	}
 	ctx, cancel := context.WithTimeout(ctx, visitPatience)
 	defer cancel()
-	var failure error
-	for more := true; more && err == nil; {
-		err = database.ReworkImport(ctx, f, room, func(file *sqlite.Conn) { more, failure = applyNext(file, h, bookmark) })
-	}
+	_, failure, err := applyAll(ctx, f, room, h, bookmark)
 	// CatchUp meets a refusal again, and has it listed. A shortage here may be none there.
 	e, bySQLite := failure.(*sqlite.Error)
 	if _, refused := failure.(refusal); refused || bySQLite && e.Code != sqlite.CodeNoMemory && e.Code != sqlite.CodeFull {
@@ -82,6 +79,18 @@ func (m *Migrator) readingForNew(ctx context.Context, database string) (*catalog
 func (m *Migrator) noneKnown() bool {
 	last := m.shared.latest.Load()
 	return m.cluster.Announced() == 0 && (last == nil || len(last.catalog.released()) == 0)
+}
+
+// applyAll returns how many migrations of h it has given a file, and why not the next.
+func applyAll(ctx context.Context, f *disk.Temp, room io.Writer, h history, bookmark string) (ran int, why, err error) {
+	for more := true; more && err == nil; {
+		err = database.ReworkImport(ctx, f, room, func(file *sqlite.Conn) {
+			if more, why = applyNext(file, h, bookmark); more {
+				ran++
+			}
+		})
+	}
+	return ran, why, err
 }
 
 // applyNext reports whether it has given a file the first migration of h that it lacked.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -221,7 +220,7 @@ func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) err
 	if i := c.index(s.Name); i >= 0 && c.history[i].is(s.checksum()) {
 		return m.chooseMore(ctx, c.history[i], only)
 	}
-	text, err := s.accept(m.cluster.Allows(format.Third))
+	text, err := m.accept(ctx, s.Migration)
 	if err != nil {
 		return err
 	}

@@ -170,7 +170,7 @@ func TestAToolsFileIsNotRefusedForOrphansThatWereThere(t *testing.T) {
 	if s := f.work(); s.Done != 1 {
 		t.Errorf("%+v", s)
 	}
-	if at := f.query("acme", "SELECT applied_at FROM libsql_flotilla_migrations"); len(at) != 19 {
+	if at := f.query("acme", "SELECT applied_at FROM libsql_flotilla_migrations"); len(at) != len("2027-01-09 12:00:00.000") {
 		t.Errorf("it was applied at %q", at)
 	}
 }

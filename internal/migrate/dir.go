@@ -209,7 +209,7 @@ func (f Folder) Plan(l Listing) ([]Submission, error) {
 	examples, accepted := map[style]string{}, map[style]bool{}
 	for _, file := range f.Files {
 		s := f.styleOf(file)
-		examples[s], accepted[s] = file.Name, accepted[s] || l.Has(file)
+		examples[s], accepted[s] = file.Name, accepted[s] || l.accepted(file)
 	}
 	for _, next := range plan {
 		if own := f.styleOf(next.Migration); len(examples) > 1 && !accepted[own] {

@@ -10,7 +10,9 @@ import (
 	"reflect"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
@@ -39,6 +41,8 @@ type fleet struct {
 	blank bool // the node has not joined
 	// away has the databases that do not answer. One that is about to leave commits first.
 	away, leaving sync.Map
+	// outwaited is set when a visit gives up on the root, having waited its time.
+	outwaited atomic.Bool
 	// detaining keeps the next write to the root on its way, until detained is called.
 	detaining bool
 	detained  func()
@@ -115,7 +119,14 @@ func (f *fleet) Exec(ctx context.Context, db directory.Entry, stmts ...hrana.Sta
 
 func (f *fleet) ExecIf(ctx context.Context, db directory.Entry, begin []hrana.Statement,
 	check func() error, rest []hrana.Statement) error {
-	err := f.Open(topology.System{Group: db.Group}).StepsIf(ctx, begin, check, rest)
+	err := f.Open(topology.System{Group: db.Group}).StepsIf(ctx, begin, func() error {
+		asked := time.Now()
+		err := check()
+		if err != nil && time.Since(asked) >= lockedPatience {
+			f.outwaited.Store(true)
+		}
+		return err
+	}, rest)
 	if _, leaves := f.leaving.LoadAndDelete(db.Name); leaves {
 		f.away.Store(db.Name, nil)
 		return cluster.ErrUnknown

@@ -121,7 +121,7 @@ func (m handlers) serveList(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	statuses, err := m.report(r.Context(), c, c.history)
-	return http.StatusOK, Listing{statuses, c.withdrawn, c.held}, err
+	return http.StatusOK, Listing{Migrations: statuses, Withdrawn: c.withdrawn, Held: c.held}, err
 }
 
 func (m handlers) serveWithdraw(r *http.Request) (int, any, error) {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"strings"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 const (
@@ -34,7 +32,7 @@ func startBooks(t *testing.T) *fleet {
 // workUntilVisited sweeps again, as the job does, if a busy machine has made the only database's visit give up.
 func (f *fleet) workUntilVisited() {
 	for range 10 {
-		if s := f.work(); s.Done+s.Failed > 0 || s.State == StatePaused {
+		if f.work(); !f.outwaited.Swap(false) {
 			return
 		}
 	}
@@ -138,18 +136,4 @@ func TestAMigrationKeepsTheMeaningThatItWasAcceptedWith(t *testing.T) {
 			t.Errorf("accepted before the upgrade: %v; it leaves %q, and its dry run says %q", old, got, dry.Error)
 		}
 	}
-}
-
-func TestACarriedMigrationKeepsItsMeaning(t *testing.T) {
-	m, f := Migration{"1", `CREATE TABLE t AS SELECT "cash" AS n`}, startFleet(t)
-	f.create("imported", table)
-	must(f.Adopt(t.Context(), Adoption{"imported", []Mark{{m.Name, m.checksum()}}}))
-	must(0, f.submit(m.Name, m.SQL))
-	f.workUntilVisited()
-	f.create("new", noTable)
-	var broken error
-	if f.work().Failed > 0 {
-		broken = refusal(f.refusal("new"))
-	}
-	knownbug.Expect(t, "carried-migrations-leave-new-databases-empty", broken)
 }

@@ -13,6 +13,8 @@ type Listing struct {
 	Migrations []Status `json:"migrations"` // in order, less the withdrawn
 	Withdrawn  []string `json:"withdrawn"`
 	Held       []string `json:"held"` // the names of databases that get no migration
+	// Carried is for a client to fill in: the migrations that databases have had, whether or not they are listed.
+	Carried []string `json:"-"`
 }
 
 func (l Listing) index(name string) int {
@@ -35,6 +37,9 @@ func (l Listing) Has(m Migration) bool {
 	i := l.index(m.Name)
 	return i >= 0 && slices.Contains(m.spellings(), l.Migrations[i].Checksum)
 }
+
+// accepted reports whether this or another cluster may have taken a file, under laxer rules.
+func (l Listing) accepted(m Migration) bool { return l.Has(m) || slices.Contains(l.Carried, m.Name) }
 
 // A name starts with a number, or with one of Flyway's versions, such as V1_2__.
 var numbering = regexp.MustCompile(`^(?:([0-9]+)|V([0-9]+(?:[._][0-9]+)*)(?:__|$))`)
@@ -66,8 +71,7 @@ func (l Listing) Plan(files []Migration) ([]Submission, error) {
 		if slices.Contains(l.Withdrawn, file.Name) {
 			return nil, errWithdrawn(file.Name)
 		}
-		// One that the cluster has may have been accepted under laxer rules.
-		if err := file.Check(); err != nil && !l.Has(file) {
+		if err := file.Check(); err != nil && !l.accepted(file) {
 			return nil, err
 		}
 		if err := l.checkNotRenamed(file, files); err != nil {

@@ -1,0 +1,91 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// Databases can come to a cluster ahead of their migrations' files. A trial then runs nothing, and a file that this
+// cluster read otherwise than their last home would fail only in each new database.
+
+const (
+	// Sampled is how many databases are asked whether they have brought a migration with them.
+	Sampled = 16
+	// samplePatience is how long the others are waited for once one has answered.
+	samplePatience = time.Second
+)
+
+// accept returns the text that the catalog is to keep for a file. One that databases have had under the earlier
+// rules keeps those.
+func (m *Migrator) accept(ctx context.Context, file Migration) (text string, _ error) {
+	if file.read(parseEarlier).invalid == nil {
+		if had, err := m.hadEarlier(ctx, file); had || err != nil {
+			return file.SQL, err
+		}
+	}
+	return file.accept(m.cluster.Allows(format.Third))
+}
+
+func (m *Migrator) hadEarlier(ctx context.Context, file Migration) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	sample, _, err := m.cluster.Directory().List(ctx, "", Sampled)
+	sums := file.spellings()
+	var had atomic.Bool
+	work.Each(sample, Sampled, func(_ int, db directory.Entry) {
+		results, err := m.exec(ctx, db, hrana.SQL(readEarlier, file.Name))
+		if err != nil {
+			return
+		}
+		time.AfterFunc(samplePatience, cancel)
+		if rows := results[0].Rows; len(rows) > 0 && slices.Contains(sums, rows[0][0].Text()) {
+			had.Store(true)
+		}
+	})
+	return had.Load(), err
+}
+
+// CheckAdoptable refuses a history that another tool has run, if today's rules would keep a new database from
+// following it. Once databases have its checksums, it can no longer be corrected.
+func (l Listing) CheckAdoptable(ctx context.Context, files []Migration, adopted []Mark) error {
+	files = files[:min(len(files), len(adopted))]
+	if len(files) == 0 || len(l.Migrations) > 0 || len(l.Carried) > 0 {
+		return nil
+	}
+	ran, why, err := runOnEmpty(ctx, files, parse)
+	if err != nil || why == nil {
+		return err
+	}
+	// A history may also build on tables that the application makes.
+	if ranEarlier, _, err := runOnEmpty(ctx, files, parseEarlier); err != nil || ranEarlier <= ran {
+		return err
+	}
+	return fmt.Errorf("%w migration %q: each new database would fail it, so correct it first: %v",
+		cluster.ErrInvalid, files[ran].Name, why)
+}
+
+// runOnEmpty returns how many of the files an empty database takes, and why not the next.
+func runOnEmpty(ctx context.Context, files []Migration, rules func(*script, Migration) error) (ran int, why, err error) {
+	var h history
+	for _, file := range files {
+		h = append(h, record{script: file.read(rules)})
+	}
+	f, err := disk.NewTemp("")
+	if err != nil {
+		return 0, nil, err
+	}
+	defer func() { err = cmp.Or(err, f.Close()) }()
+	return applyAll(ctx, f, io.Discard, h, "")
+}

@@ -1,0 +1,51 @@
+package migrate
+
+import (
+	"strings"
+	"testing"
+)
+
+const quotedString = `CREATE TABLE t AS SELECT "cash" AS n`
+
+func TestACarriedMigrationKeepsItsMeaning(t *testing.T) {
+	for _, sql := range []string{quotedString, "CREATE TABLE t (n);\n-- reverse lookup\nINSERT INTO t VALUES ('cash')"} {
+		m, f := Migration{"1", sql}, startFleet(t)
+		f.create("imported", createLedger)
+		f.query("imported", "INSERT INTO libsql_flotilla_migrations VALUES ('1', '"+m.checksum()+"', datetime('now')) RETURNING name")
+		must(0, f.submit(m.Name, m.SQL))
+		f.workUntilVisited()
+		f.create("new", noTable)
+		if f.workUntilVisited(); f.refusal("new") != "" || f.query("new", "SELECT n FROM t") != "cash" {
+			t.Errorf("%q: a new database says %q", sql, f.refusal("new"))
+		}
+	}
+}
+
+func TestOnlyARunUnderTheEarlierRulesIsTakenForOne(t *testing.T) {
+	for _, old := range []bool{true, false} {
+		m, f := Migration{"1", table}, startFleet(t)
+		f.old = old
+		f.create("ran", noTable)
+		f.create("adopted", table)
+		must(f.Adopt(t.Context(), Adoption{"adopted", []Mark{{m.Name, m.checksum()}}}))
+		must(0, f.submit(m.Name, m.SQL))
+		f.workUntilVisited()
+		if had := must(f.hadEarlier(t.Context(), m)); had != old {
+			t.Errorf("ran before the upgrade: %v, but taken for that: %v", old, had)
+		}
+		if must(f.hadEarlier(t.Context(), Migration{m.Name, quotedString})) {
+			t.Error("other SQL under its name is taken for carried")
+		}
+	}
+}
+
+func TestAHistoryIsAdoptedOnlyIfNewDatabasesCanFollowIt(t *testing.T) {
+	for sql, refused := range map[string]bool{quotedString: true, table: false, "ALTER TABLE own ADD x": false} {
+		var l Listing
+		files := []Migration{{"1", "CREATE TABLE u (n)"}, {"2", sql}}
+		err := l.CheckAdoptable(t.Context(), files, l.Marks(files))
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "cash") {
+			t.Errorf("%s: %v", sql, err)
+		}
+	}
+}
