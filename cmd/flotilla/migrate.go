@@ -160,7 +160,7 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	if m.only != nil { // those that are waiting get the further databases too
 		plan = append(l.Unreleased(m.files), plan...)
 	}
-	if err := m.start(ctx, plan); err != nil {
+	if err := m.start(ctx, l, plan); err != nil {
 		if len(m.done) > 0 {
 			err = fmt.Errorf("%w\nBefore that, this run %s", err, strings.Join(m.done, ", "))
 		}
@@ -238,41 +238,10 @@ func (m *migrator) runApplied(ctx context.Context) error {
 	return m.report(map[string]any{"applied": names}, "%s", strings.Join(names, "\n"))
 }
 
-// adopt carries out --applied-through. It must reach every database before any file is submitted.
-func (m *migrator) adopt(ctx context.Context) error {
-	names, err := m.allDatabases(ctx)
-	if err != nil {
-		return err
-	}
-	count := 0
-	failed, err := fleetJob[bool]{
-		label: "Recording", parallel: 16,
-		work: func(ctx context.Context, name string) (bool, error) {
-			adopted, err := m.Adopt(ctx, migrate.Adoption{Database: name, Applied: m.past})
-			if client.NotFound(err) {
-				return false, nil
-			}
-			return adopted, err
-		},
-		collect: func(_ string, adopted bool) error {
-			if adopted {
-				count++
-			}
-			return nil
-		},
-	}.run(ctx, m.remote, names)
-	fmt.Fprintf(m.errs, "Recorded %s as applied in %s with tables and no record.\n",
-		plural(len(m.past), "migration"), plural(count, "database"))
-	if err = cmp.Or(err, someFailed(failed, len(names))); err != nil {
-		return fmt.Errorf("%w\nNo file was submitted; run this again", err)
-	}
-	return nil
-}
-
 // start submits the plan, and carries out --applied-through, --skip, --resume and --retry.
-func (m *migrator) start(ctx context.Context, plan []migrate.Submission) error {
+func (m *migrator) start(ctx context.Context, l migrate.Listing, plan []migrate.Submission) error {
 	if m.past != nil {
-		if err := m.adopt(ctx); err != nil {
+		if err := m.adopt(ctx, l); err != nil {
 			return err
 		}
 	}

@@ -46,6 +46,9 @@ var otherLedgers = []string{
 // leftAlone starts the refusal of a database that may have had migrations, and has no ledger.
 const leftAlone = "left alone, since another tool"
 
+// LeftAlone reports whether the database has run nothing, and waits to be adopted.
+func (f Failure) LeftAlone() bool { return strings.HasPrefix(f.Message, leftAlone) }
+
 // A Mark stands for a migration that a database has had by other means.
 type Mark struct {
 	Name     string `json:"name"`

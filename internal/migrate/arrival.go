@@ -39,13 +39,9 @@ func persist(ctx context.Context, step func() error) error {
 // is that of the file's state, to which they can then be undone. After an error the file is of no use.
 func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer,
 	bookmark string) error {
-	var c *catalog
-	if err := persist(ctx, func() (err error) { c, err = m.readingForNew(ctx, name); return err }); err != nil {
+	due := m.dueTo(ctx, name)
+	if h, err := due(); len(h) == 0 {
 		return systemsql.Harmless(err)
-	}
-	h := c.uncontested()
-	if len(h) == 0 || c.holds(name) {
-		return nil
 	}
 	f, err := open()
 	if err != nil {
@@ -53,7 +49,7 @@ func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.
 	}
 	ctx, cancel := context.WithTimeout(ctx, visitPatience)
 	defer cancel()
-	_, failure, err := applyAll(ctx, f, room, h, bookmark)
+	_, failure, err := applyAll(ctx, f, room, due, bookmark)
 	// CatchUp meets a refusal again, and has it listed. A shortage here may be none there.
 	e, bySQLite := failure.(*sqlite.Error)
 	if _, refused := failure.(refusal); refused || bySQLite && e.Code != sqlite.CodeNoMemory && e.Code != sqlite.CodeFull {
@@ -64,6 +60,26 @@ func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.
 			cluster.ErrNotApplied, name, err)
 	}
 	return nil
+}
+
+// dueTo returns a function that says which migrations may start now in a file for a name. It reads again whenever
+// a hold or a withdrawal could have been answered since its last reading.
+func (m *Migrator) dueTo(ctx context.Context, name string) func() (history, error) {
+	var c *catalog
+	var readAt time.Time
+	return func() (_ history, err error) {
+		if time.Since(readAt) >= staleLimit {
+			err = persist(ctx, func() (err error) {
+				readAt = time.Now()
+				c, err = m.readingForNew(ctx, name)
+				return err
+			})
+		}
+		if err != nil || c.holds(name) {
+			return nil, err
+		}
+		return c.uncontested(), nil
+	}
 }
 
 // readingForNew is readingFor, but lets a cell that knows of no migration go on without the root.
@@ -81,9 +97,14 @@ func (m *Migrator) noneKnown() bool {
 	return m.cluster.Announced() == 0 && (last == nil || len(last.catalog.released()) == 0)
 }
 
-// applyAll returns how many migrations of h it has given a file, and why not the next.
-func applyAll(ctx context.Context, f *disk.Temp, room io.Writer, h history, bookmark string) (ran int, why, err error) {
+// applyAll returns how many of the migrations that are due it has given a file, and why not the next.
+func applyAll(ctx context.Context, f *disk.Temp, room io.Writer, due func() (history, error), bookmark string) (
+	ran int, why, err error) {
 	for more := true; more && err == nil; {
+		var h history
+		if h, err = due(); len(h) == 0 {
+			break
+		}
 		err = database.ReworkImport(ctx, f, room, func(file *sqlite.Conn) {
 			if more, why = applyNext(file, h, bookmark); more {
 				ran++

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -269,6 +270,9 @@ func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) err
 	}
 	if only != nil { // if this changes a row, the migration is there
 		steps = append(steps, choosing(Migration{s.Name, text}, only))
+	}
+	if err := auth.Standing(ctx); err != nil {
+		return err
 	}
 	inserted, err := m.store.change(ctx, steps...)
 	if err == nil && !inserted {

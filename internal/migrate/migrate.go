@@ -33,8 +33,8 @@ import (
 )
 
 const (
-	// canaries is how many databases must take a migration before the rest get it.
-	canaries = 5
+	// Canaries is how many databases must take a migration before the rest get it.
+	Canaries = 5
 
 	// Each cell's work is paced twice: by a rate, and by a window that slows it when the nodes are busy.
 	visitInterval = time.Second / 400
@@ -256,12 +256,12 @@ func (m *Migrator) trial(ctx context.Context, c *catalog, h history) (stage, err
 		switch {
 		case failed:
 			return paused, nil
-		case s.Done >= canaries || s.Remaining() == 0 || s.Done > 0 && !more:
+		case s.Done >= Canaries || s.Remaining() == 0 || s.Done > 0 && !more:
 			return released, nil
 		case !more:
 			return onTrial, nil // no database is available
 		default:
-			after, more, err = m.visitPage(ctx, m.cluster.Directory(), h, after, canaries-s.Done)
+			after, more, err = m.visitPage(ctx, m.cluster.Directory(), h, after, Canaries-s.Done)
 			if err != nil {
 				return onTrial, err
 			}

@@ -100,3 +100,23 @@ func TestWhatAnImportedSchemaKeeps(t *testing.T) {
 		shows(`INSERT INTO t VALUES (json('{"cents":5}')); PRAGMA integrity_check`, "CHECK constraint failed"))
 	knownbug.Expect(t, "column-name-that-is-not-utf8-is-changed", shows("SELECT * FROM u", "caf\uFFFD"))
 }
+
+func TestAFleetThatWasLeftAloneStillGetsItsTrial(t *testing.T) {
+	t.Parallel()
+	o, dir, firms := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}, t.TempDir(), t.TempDir()
+	for _, name := range strings.Fields("a b c d e f g h") {
+		stock(t, filepath.Join(firms, name+".db"), "CREATE TABLE t (v)")
+	}
+	stock(t, filepath.Join(firms, "b.db"), "CREATE TABLE memo (v)")
+	o.want(0, line("db import", firms))
+	write(t, dir, "1_t.sql", "CREATE TABLE t (v)")
+	write(t, dir, "2_memo.sql", "CREATE TABLE memo (v)")
+	o.want(3, line("migrate", dir), "left alone")
+	for _, step := range []struct{ flags, gets, spared string }{{"--only a", "a", "c"}, {"", "f", "g"}, {"", "f", "g"}, {"--resume", "h", "b"}} {
+		o.want(3, line("migrate --applied-through 1 "+step.flags, dir))
+		o.want(0, line("migrate --applied", step.gets), "2_memo")
+		if had := o.want(0, line("migrate --applied", step.spared)); strings.Contains(had, "2_memo") {
+			t.Fatalf("with %q, it has reached %s", step.flags, step.spared)
+		}
+	}
+}

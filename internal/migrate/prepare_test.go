@@ -1,0 +1,41 @@
+package migrate
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// A firstWrite runs a function when a file first grows.
+type firstWrite func()
+
+func (f firstWrite) Write(p []byte) (int, error) { f(); return len(p), nil }
+
+func TestAFileStartsNoMigrationOnceThatIsWithdrawnOrItsNameHeld(t *testing.T) {
+	for how, want := range map[string]int{"withdrawn": 1, "held": 1, "left": 2} {
+		f := startFleet(t)
+		must(0, f.submit("1", table))
+		must(0, f.submit("2", insert))
+		f.work()
+		file := must(disk.NewTemp(t.TempDir()))
+		defer file.Close()
+		meanwhile := sync.OnceFunc(func() {
+			switch how {
+			case "withdrawn":
+				must(0, f.Withdraw(t.Context(), "2"))
+			case "held":
+				must(0, f.Hold(t.Context(), "acme", ""))
+			}
+		})
+		must(0, f.Prepare(t.Context(), "acme", func() (*disk.Temp, error) { return file, nil }, firstWrite(meanwhile), ""))
+		must(0, database.EditImport(file, func(conn *sqlite.Conn) error {
+			if had := must(ledgerOf(conn)); len(had) != want {
+				t.Errorf("%s during the first: it has had %v", how, had)
+			}
+			return nil
+		}))
+	}
+}
