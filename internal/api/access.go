@@ -159,6 +159,6 @@ func inForce(next http.HandlerFunc) http.HandlerFunc {
 			c.act.Begin(func() { close(logged) })
 			<-logged
 		}
-		next(w, r)
+		next(w, r.WithContext(auth.WithStanding(r.Context(), c.who.Token, func() error { return standing(r) })))
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
-	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
@@ -150,7 +149,6 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 		fail(w, r, problemOf(err))
 		return
 	}
-	r = r.WithContext(auth.WithStanding(r.Context(), func() error { return standing(r) }))
 	body := bufio.NewReader(&transfer{admin: r, w: w, body: r.Body})
 	var file io.Reader = body
 	switch {

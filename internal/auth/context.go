@@ -4,15 +4,26 @@ import "context"
 
 type standingKey struct{}
 
+type standing struct {
+	token Identity
+	judge func() error
+}
+
 // WithStanding lets work that waits, or takes long, have its caller's token judged again.
-func WithStanding(ctx context.Context, judge func() error) context.Context {
-	return context.WithValue(ctx, standingKey{}, judge)
+func WithStanding(ctx context.Context, token Identity, judge func() error) context.Context {
+	return context.WithValue(ctx, standingKey{}, standing{token, judge})
+}
+
+// Caller returns the token for which some work is done, for another node to judge.
+func Caller(ctx context.Context) Identity {
+	s, _ := ctx.Value(standingKey{}).(standing)
+	return s.token
 }
 
 // Standing fails if the token for which some work is done has ended. Call it just before that takes effect.
 func Standing(ctx context.Context) error {
-	if judge, ok := ctx.Value(standingKey{}).(func() error); ok {
-		return judge()
+	if s, ok := ctx.Value(standingKey{}).(standing); ok {
+		return s.judge()
 	}
 	return nil
 }

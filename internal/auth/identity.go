@@ -50,4 +50,20 @@ func (t Identity) RenewedBy(next Identity) Identity {
 	return t
 }
 
+// Clock returns the time at the node that took the token, in Unix microseconds, or zero for nobody's.
+// It travels with the identity, so that another node's clock has no say in the expiry.
+func (t Identity) Clock() int64 {
+	if t.ExpiresAt == 0 {
+		return 0
+	}
+	return time.Now().UnixMicro() + t.Skew
+}
+
+// SetClock takes a [Identity.Clock] that has just arrived.
+func (t *Identity) SetClock(clock int64) {
+	if t.ExpiresAt != 0 {
+		t.Skew = clock - time.Now().UnixMicro()
+	}
+}
+
 func (t Identity) expired(now time.Time) bool { return now.UnixMicro()+t.Skew >= t.ExpiresAt }

@@ -62,19 +62,8 @@ type callMessage struct {
 	clock  int64 // in Unix microseconds, at the node that took the call's token
 }
 
-// carryClock precedes the sending, so that the leader's own clock has no say in a token's expiry.
-func (m *callMessage) carryClock() {
-	if t := &m.call.Token; t.ExpiresAt != 0 {
-		m.clock = time.Now().UnixMicro() + t.Skew
-	}
-}
-
-// adoptClock follows the arrival.
-func (m *callMessage) adoptClock() {
-	if t := &m.call.Token; t.ExpiresAt != 0 {
-		t.Skew = m.clock - time.Now().UnixMicro()
-	}
-}
+func (m *callMessage) carryClock() { m.clock = m.call.Token.Clock() }
+func (m *callMessage) adoptClock() { m.call.Token.SetClock(m.clock) }
 
 type replyMessage struct {
 	id    uint64

@@ -14,9 +14,10 @@ import (
 type Holder struct {
 	Subject, TokenID string
 	Scope            auth.Scope // empty for an admin token
+	Token            auth.Identity
 }
 
-func holderOf(c auth.Claims) Holder { return Holder{c.Subject, c.ID, c.Scope} }
+func holderOf(c auth.Claims) Holder { return Holder{c.Subject, c.ID, c.Scope, c.Identity} }
 
 // An Act is a request on its way through the audit log. It gets a line before it can take effect, which no
 // crash can then lose, and another with its outcome.

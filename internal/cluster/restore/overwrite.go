@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/database/staged"
@@ -46,6 +47,7 @@ type task struct {
 var errElsewhere = errors.New("the order must be given again")
 
 func (b *Backup) orderHere(ctx context.Context, o order) (orderState, error) {
+	o.Token.SetClock(o.Clock)
 	if status, _ := b.Host.Status(o.Group); !status.Leading {
 		if _, err := b.Host.Confirm(ctx, o.Group); err != nil {
 			return orderState{}, err
@@ -226,7 +228,7 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next 
 		return waiting.Err() == nil
 	})
 	if err = b.writeReceipt(f, head, next); err == nil {
-		err = b.commitFile(ctx, proposer, f)
+		err = b.commitFile(ctx, proposer, f, o.Token)
 	}
 	switch {
 	case err == nil:
@@ -261,14 +263,15 @@ func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ e
 }
 
 // difference returns the delta that makes a proposer's head the same as a file. If either is large, it stages the rest.
-func (b *Backup) difference(ctx context.Context, proposer *multiraft.Proposer, f *io.SectionReader) ([]byte, error) {
+func (b *Backup) difference(ctx context.Context, proposer *multiraft.Proposer, f *io.SectionReader, stopped func() error) (
+	[]byte, error) {
 	head := proposer.Head()
 	large := max(head.Size(), f.Size()) >= staged.LargeDatabase && staged.Prepare(proposer)
 	before := head.Pin().ForCopying() // which reads in long runs, and leaves the cache alone
 	defer before.Close()
 	if !large {
 		err := backup.Overwrite(ctx, head, before, f)
-		if err = cmp.Or(err, proposer.AdmitSize(head.Unsealed())); err != nil {
+		if err = cmp.Or(err, proposer.AdmitSize(head.Unsealed()), stopped()); err != nil {
 			return nil, err
 		}
 		return head.Seal(), nil
@@ -279,15 +282,17 @@ func (b *Backup) difference(ctx context.Context, proposer *multiraft.Proposer, f
 		return nil, err
 	}
 	before.Close()
-	return staged.Send(proposer, draft, ctx.Err)
+	return staged.Send(proposer, draft, stopped)
 }
 
-func (b *Backup) commitFile(ctx context.Context, proposer *multiraft.Proposer, f *scratch) error {
+func (b *Backup) commitFile(ctx context.Context, proposer *multiraft.Proposer, f *scratch, token auth.Identity) error {
 	size, err := f.Size()
 	if err = cmp.Or(err, proposer.Admit(true)); err != nil {
 		return err
 	}
-	delta, err := b.difference(ctx, proposer, io.NewSectionReader(f, 0, size))
+	delta, err := b.difference(ctx, proposer, io.NewSectionReader(f, 0, size), func() error {
+		return cmp.Or(ctx.Err(), b.Revocations.Judge(token))
+	})
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
@@ -89,7 +90,7 @@ func (b *Backup) Restore(ctx context.Context, q Rewind) (done Rewound, err error
 		done.Unchanged = "it does not have " + q.BeforeMigration
 	}
 	if q.At != "" || q.Undo {
-		return b.follow(ctx, r, order{Rewind: q, ID: rand.Text(), Group: r.Group})
+		return b.follow(ctx, r, order{Rewind: q, ID: rand.Text(), Group: r.Group, Token: auth.Caller(ctx)})
 	}
 	return done, b.tellDirectory(ctx, q)
 }
@@ -113,6 +114,9 @@ type order struct {
 	Group uint64
 	// Since is an index that the group had reached before the order was first given. Release 0.1.0 sends none.
 	Since uint64
+	// Token is the caller's, and Clock its [auth.Identity.Clock]. Release 0.1.0 sends and judges none.
+	Token auth.Identity
+	Clock int64
 }
 
 // An orderState is a leader's answer. Errors travel in it, since those of a call ask for another attempt.
@@ -160,9 +164,12 @@ func (b *Backup) follow(ctx context.Context, r route.Route, o order) (_ Rewound,
 	}
 	mayHaveBegun := false
 	for answered := time.Now(); ; {
+		o.Clock = o.Token.Clock()
 		s, _, err := remote.AtLeader(ctx, b.o.Groups, r, callOrder, o)
 		mayHaveBegun = mayHaveBegun || !errors.Is(err, outcome.ErrNotApplied)
 		switch {
+		case err == nil && errors.Is(s, outcome.ErrNotApplied) && s.Failure != "":
+			return s.Result, cmp.Or(auth.Standing(ctx), error(s))
 		case err == nil && s.Failure != "":
 			return s.Result, s
 		case err == nil && s.Ended:
