@@ -104,7 +104,7 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 		return err
 	}
 	// The files are worth having even while the root database, which has the holds, is down.
-	holdsErr := r.exportHolds(ctx, set)
+	holdsErr := r.exportHolds(ctx, set, databases)
 	s, err := r.copyAll(ctx, "Exporting", names, parallel,
 		func(ctx context.Context, name string) (copySummary, error) {
 			db := cluster.Ref{Name: name, ID: ids[name]}
@@ -134,10 +134,16 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 	return errors.Join(r.report(s, "%s", text), err)
 }
 
-func (r *remote) exportHolds(ctx context.Context, set *exports.Set) error {
+func (r *remote) exportHolds(ctx context.Context, set *exports.Set, databases []cluster.DatabaseEntry) error {
 	l, err := r.MigrationListing(ctx)
 	if err != nil {
 		return err
 	}
-	return set.RecordHolds(l.Held)
+	var pastUnknown []string
+	for _, d := range databases {
+		if d.PastUnknown {
+			pastUnknown = append(pastUnknown, d.Name)
+		}
+	}
+	return set.RecordHolds(l.Held, pastUnknown...)
 }

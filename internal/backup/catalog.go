@@ -41,6 +41,8 @@ type List struct {
 type Listed struct {
 	Database
 	Hash uint64 `json:"hash"`
+	// PastUnknown says that another tool may have migrated it. Release 0.1.0 ignores that.
+	PastUnknown bool `json:"past_unknown,omitempty"`
 }
 
 // Covers reports whether the list would have a database.

@@ -28,6 +28,8 @@ type (
 	}
 	holds struct {
 		Held []string `json:"held"`
+		// PastUnknown are those that may have had migrations of which they have no record.
+		PastUnknown []string `json:"past_unknown,omitempty"`
 	}
 	entry struct {
 		Name string `json:"name"`

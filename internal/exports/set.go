@@ -105,14 +105,14 @@ func (s *Set) Began() time.Time { return s.earlier.Began }
 
 // RecordHolds notes which databases get no migrations. One whose file is kept from an earlier run
 // keeps the hold that it had then.
-func (s *Set) RecordHolds(names []string) error {
+func (s *Set) RecordHolds(names []string, pastUnknown ...string) error {
 	held := append([]string{}, names...)
 	for _, name := range s.earlier.Held {
 		if s.earlier.Lists(name) && !slices.Contains(held, name) {
 			held = append(held, name)
 		}
 	}
-	return s.append(holds{held})
+	return s.append(holds{held, slices.Concat(pastUnknown, s.earlier.PastUnknown)})
 }
 
 // Add exports a database, or checks and keeps the file that an earlier run made of it.

@@ -54,7 +54,7 @@ func Open(path string, m *Manifest) (*Source, error) {
 			s.Close()
 			return nil, err
 		}
-		if s.listed = true; slices.Contains(m.Held, name) {
+		if s.listed = !slices.Contains(m.PastUnknown, name); slices.Contains(m.Held, name) {
 			s.heldAs = name
 		}
 	}
@@ -64,7 +64,7 @@ func Open(path string, m *Manifest) (*Source, error) {
 // Held reports whether the file is of a database with this name, from which migrations were held.
 func (s *Source) Held(name string) bool { return name != "" && s.heldAs == name }
 
-// Listed reports whether a manifest vouches that the file is as a cluster exported it.
+// Listed reports whether a manifest vouches that the file is as a cluster exported it, and its record of migrations whole.
 func (s *Source) Listed() bool { return s.listed }
 
 // Dir returns the directory in which the file really lies.

@@ -144,7 +144,7 @@ func (m *Migrator) firstColumn(ctx context.Context, db directory.Entry, sql stri
 }
 
 func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry) error {
-	return checkUnclaimed(db.Schema.Migrated == directory.PastUnknown, func(sql string) ([]string, error) {
+	return checkUnclaimed(db.Schema.PastUnknown(), func(sql string) ([]string, error) {
 		return m.firstColumn(ctx, db, sql)
 	})
 }

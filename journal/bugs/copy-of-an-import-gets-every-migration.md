@@ -1,13 +1,15 @@
-# A copy of an import without a record gets every migration
+# A copy of an import without a record got every migration
 
-Status: open
+Status: fixed
 
-**How it showed.** A file is imported before the cluster has migrations, exported, and imported again with its manifest. The first migration leaves the original alone, and runs on the copy.
+**Found by.** Its fixer, as what remained of [a wider bug](imported-database-gets-its-migrations-again.md).
 
-**Cause.** The note of an unknown past is in the directory. It follows no export, fork or recovery, and 0.1.0 made none.
+**How it showed.** A file was imported before the cluster had migrations, exported, and imported again with its manifest. The first migration left the original alone, and ran on the copy.
 
-**What was tried.** Nothing yet. To leave alone every database with tables and no record would close it, and would ask for `--applied-through none` wherever an application has made its own tables.
+**Cause.** The note of an unknown past is in the directory, and followed no copy.
 
-**Test.** `cli.TestAnImportIsStillLeftAloneAfterAnExport`.
+**Fix.** A fork or an undelete takes it from its source's row. An export's manifest and the backup's lists carry it, in fields that 0.1.0 ignores.
 
-**Found by.** Its fixer, as what remains of [a wider bug](imported-database-gets-its-migrations-again.md).
+**Test.** `cli.TestAnImportIsStillLeftAloneAfterAnExport` and `backup.TestAnImportIsStillLeftAloneAfterAnUndeleteAndARecovery`.
+
+**Cost.** A read of the directory for each fork.

@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** Only another tool's table of migrations made the job leave a database alone.
 
 **Fix.** Such an import is noted in the name's row of the directory, and is left alone until `--applied-through`. To refuse every database with tables and no record would also have stopped those that their application made here. A table in the file would have made each import differ from its source.
-The note does not follow a fork, an export or a recovery, and earlier imports have none.
+The note [follows its copies](copy-of-an-import-gets-every-migration.md). [Earlier imports](import-of-the-last-release-gets-every-migration.md) have none.
 
 **Test.** `cli.TestADatabaseThatWasImportedFirstIsLeftAlone`.
 

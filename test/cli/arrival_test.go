@@ -75,13 +75,14 @@ func TestAnImportIsStillLeftAloneAfterAnExport(t *testing.T) {
 	o.want(0, line("db import acme", file))
 	o.want(0, line("db export --all", exported))
 	o.want(0, line("db import copy", filepath.Join(exported, "acme.db")))
+	o.want(0, line("db fork acme fork"))
 	write(t, dir, "1_cents.sql", "UPDATE entries SET amount = amount * 100")
 	o.want(3, line("migrate", dir), "left alone")
-	var broken error
-	if had := o.want(0, line("migrate --applied copy")); had != "" {
-		broken = fmt.Errorf("it has got %q", had)
+	for _, name := range []string{"copy", "fork"} {
+		if had := o.want(0, line("migrate --applied", name)); had != "" {
+			t.Errorf("the %s has got %q", name, had)
+		}
 	}
-	knownbug.Expect(t, "copy-of-an-import-gets-every-migration", broken)
 }
 
 func TestWhatAnImportedSchemaKeeps(t *testing.T) {

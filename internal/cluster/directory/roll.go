@@ -23,7 +23,7 @@ func (d *Directory) Sum(ctx context.Context, s topology.Shard, mask int64) (coun
 // Locations returns the Name, Group, Nodes and NodesAt of every Live database that a shard lists.
 func (d *Directory) Locations(ctx context.Context, s topology.Shard) (all []Entry, _ error) {
 	for after := ""; ; after = all[len(all)-1].Name {
-		result, err := d.read(ctx, s, hrana.SQL(`SELECT name, id, nodes, nodes_at FROM databases
+		result, err := d.read(ctx, s, hrana.SQL(`SELECT name, id, nodes, nodes_at, min(migrated, 0) FROM databases
 			WHERE name > ? AND state = 2 AND `+within(s)+` ORDER BY name LIMIT ?`, after, batch))
 		if err != nil {
 			return nil, err
@@ -31,7 +31,7 @@ func (d *Directory) Locations(ctx context.Context, s topology.Shard) (all []Entr
 		for _, row := range result.Rows {
 			all = append(all, Entry{
 				Name: row[0].Text(), Group: uint64(row[1].Int), State: Live,
-				Nodes: strings.Fields(row[2].Text()), NodesAt: uint64(row[3].Int),
+				Nodes: strings.Fields(row[2].Text()), NodesAt: uint64(row[3].Int), Schema: Schema{Migrated: row[4].Int},
 			})
 		}
 		if len(result.Rows) < batch {

@@ -22,6 +22,9 @@ type Schema struct {
 // PastUnknown is the Migrated of a database that was imported with tables and no word of its migrations.
 const PastUnknown = -1
 
+// PastUnknown reports that. It goes for the database's copies too.
+func (s Schema) PastUnknown() bool { return s.Migrated == PastUnknown }
+
 // NotePastUnknown is for a database that is being created.
 func (d *Directory) NotePastUnknown(ctx context.Context, name string) error {
 	_, err := d.change(ctx, name, hrana.SQL(`UPDATE databases SET migrated = ?2 WHERE name = ?1 AND state = 1 AND `+owned,

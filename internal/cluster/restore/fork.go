@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -119,7 +120,7 @@ func (b *Backup) forkPresent(ctx context.Context, source string, c Copy) (Restor
 		if export.Close(); err != nil {
 			return fmt.Errorf("%w: copying %q: %v", outcome.ErrNotApplied, source, err)
 		}
-		return b.createCopy(ctx, c, f, multiraft.Settings{MaxSize: config.Settings.MaxSize}, nil)
+		return b.createCopy(ctx, source, c, f, multiraft.Settings{MaxSize: config.Settings.MaxSize}, nil)
 	})
 }
 
@@ -151,7 +152,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 			return err
 		}
 		restored = Restored{c.Name, reached}
-		return b.createCopy(ctx, c, f, settings, founded)
+		return b.createCopy(ctx, source, c, f, settings, founded)
 	})
 	return restored, err
 }
@@ -266,8 +267,15 @@ func (b *Backup) checkMigrations(ctx context.Context, q Rewind, f *scratch) erro
 }
 
 // createCopy makes a database with tokens of its own.
-func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, settings multiraft.Settings,
+func (b *Backup) createCopy(ctx context.Context, source string, c Copy, f *scratch, settings multiraft.Settings,
 	founded func(context.Context, uint64) error) error {
+	reading, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	original, err := b.Directory().Get(reading, source)
+	if err != nil {
+		return err
+	}
+	f.pastUnknown = original.Schema.PastUnknown()
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
@@ -294,13 +302,22 @@ func (b *Backup) create(ctx context.Context, name string, f *scratch, settings m
 	if size > 0 {
 		file = io.NewSectionReader(f, 0, size)
 	}
-	return b.o.Tenants.CreateFrom(ctx, tenants.Ref{Name: name}, file, settings, founded)
+	return b.o.Tenants.CreateFrom(ctx, tenants.Ref{Name: name}, file, settings, func(ctx context.Context, group uint64) (err error) {
+		if f.pastUnknown {
+			err = systemsql.Harmless(b.Directory().NotePastUnknown(ctx, name))
+		}
+		if err == nil && founded != nil {
+			err = founded(ctx, group)
+		}
+		return err
+	})
 }
 
 // A scratch is a temporary file that leaves the tenants their room on the disk.
 type scratch struct {
 	*disk.Temp
-	room io.Writer
+	room        io.Writer
+	pastUnknown bool // as of the database that it is a copy of
 }
 
 func (s *scratch) WriteAt(p []byte, off int64) (int, error) {
@@ -320,5 +337,5 @@ func (b *Backup) withFile(ctx context.Context, use func(*scratch) error) error {
 		return unreadable(err)
 	}
 	defer f.Close()
-	return use(&scratch{f, b.space.Spool(io.Discard)})
+	return use(&scratch{Temp: f, room: b.space.Spool(io.Discard)})
 }

@@ -166,8 +166,9 @@ func (s *source) Document(ctx context.Context, db backup.Database) (any, error) 
 		entries, err := s.Directory().Locations(ctx, shard)
 		list := &backup.List{From: shard.From, To: shard.To, Rescues: s.View().Rescues}
 		for _, e := range entries {
-			list.Databases = append(list.Databases,
-				backup.Listed{Database: backup.Database{Name: e.Name, Group: e.Group}, Hash: topology.Hash(e.Name)})
+			list.Databases = append(list.Databases, backup.Listed{
+				Database: backup.Database{Name: e.Name, Group: e.Group}, Hash: topology.Hash(e.Name), PastUnknown: e.Schema.PastUnknown(),
+			})
 		}
 		return list, err
 	}

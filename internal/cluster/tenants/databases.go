@@ -58,7 +58,7 @@ func (t *Tenants) ListAvailable(ctx context.Context, after string, limit int) (D
 func pageOf(entries []directory.Entry, more bool) DatabasePage {
 	page := DatabasePage{Databases: make([]DatabaseEntry, len(entries))}
 	for i, e := range entries {
-		page.Databases[i] = DatabaseEntry{Name: e.Name, Nodes: e.Nodes, ID: e.Group}
+		page.Databases[i] = DatabaseEntry{Name: e.Name, Nodes: e.Nodes, ID: e.Group, PastUnknown: e.Schema.PastUnknown()}
 	}
 	if more {
 		page.Next = entries[len(entries)-1].Name

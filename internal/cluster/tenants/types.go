@@ -20,6 +20,8 @@ type DatabaseEntry struct {
 	Nodes []string `json:"nodes"`
 	// ID tells a database from an earlier one of the same name.
 	ID uint64 `json:"id,string"`
+	// PastUnknown says that it was imported with tables, and no word of the migrations that it has had.
+	PastUnknown bool `json:"past_unknown,omitempty"`
 	// Condition is set in a list by state.
 	Condition health.Condition `json:"condition,omitempty"`
 }

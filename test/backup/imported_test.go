@@ -1,0 +1,25 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestAnImportIsStillLeftAloneAfterAnUndeleteAndARecovery(t *testing.T) {
+	t.Parallel()
+	s, dir, file := newSite(t, 3), t.TempDir(), filepath.Join(t.TempDir(), "old.db")
+	s.create("own")
+	s.want(0, "", "db export own", file)
+	s.want(0, "", "db import acme", file)
+	s.start()
+	s.want(0, "", "db delete acme --yes")
+	s.want(0, "", "db undelete acme")
+	s.awaitSaved()
+	s = s.destroy()
+	s.want(0, "", "backup recover --from", s.bucket.URL)
+	s.must(os.WriteFile(filepath.Join(dir, "1_row.sql"), []byte(insert), 0o600))
+	s.want(3, "left alone", "migrate", dir)
+	s.wantRows("own", 1)
+	s.wantRows("acme", 0)
+}
