@@ -108,7 +108,7 @@ func (o Options) withDefaults() Options {
 	o.MaxSize = cmp.Or(o.MaxSize, 4<<30)
 	o.MaxResultSize = cmp.Or(o.MaxResultSize, 32<<20)
 	o.MaxMemory = cmp.Or(o.MaxMemory, defaultMaxMemory)
-	o.MaxCallTime = cmp.Or(o.MaxCallTime, 30*time.Second)
+	o.MaxCallTime = cmp.Or(o.MaxCallTime, DefaultMaxCallTime)
 	o.TransactionTimeout = cmp.Or(o.TransactionTimeout, 5*time.Second)
 	o.MaxTransactionTime = cmp.Or(o.MaxTransactionTime, DefaultMaxTransactionTime)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 3*time.Second)

@@ -4,16 +4,22 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
+// DefaultMaxCallTime is that of [Options].
+const DefaultMaxCallTime = 30 * time.Second
+
 // ReworkImport is EditImport for a tenant's SQL, whose transactions may be long and larger than memory. What they
 // add to the disk is first written to room. It rolls back what work leaves open. After an error the file is of no use.
 func ReworkImport(ctx context.Context, f *disk.Temp, room io.Writer, work func(*sqlite.Conn)) (err error) {
 	defer sqlite.Contain(&err)
-	err = asSystem(spillingFile{importFile{f}, room}, FileOptions(f.Dir), 0, func(conn *sqlite.Conn) error {
+	file := spillingFile{importFile{f}, room}
+	limit := DefaultMaxCallTime * time.Duration(1+file.Size()/int64(file.SpillAfter())) // as for a call that rewrites it
+	err = asSystem(file, FileOptions(f.Dir), limit, func(conn *sqlite.Conn) error {
 		defer context.AfterFunc(ctx, conn.Interrupt)()
 		work(conn)
 		conn.Rollback()

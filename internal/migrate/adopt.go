@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -108,7 +109,7 @@ type Adoption struct {
 }
 
 // Adopt reports whether it has given the database a ledger. It may be repeated.
-func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, _ error) {
+func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, err error) {
 	if a.Applied == nil || slices.ContainsFunc(a.Applied, func(m Mark) bool {
 		return !validName.MatchString(m.Name) || !validChecksum.MatchString(m.Checksum)
 	}) {
@@ -119,6 +120,12 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, _ error
 	if err != nil {
 		return false, err
 	}
+	defer func() {
+		if err == nil && db.Schema.PastUnknown() && !m.cluster.Allows(format.Third) { // see checkAllCanWait
+			db.Schema.Migrated = 0
+			m.cluster.Directory().NoteSchemas(ctx, []directory.Entry{db})
+		}
+	}()
 	if ledger, err := m.ledger(ctx, db); err != nil || ledger != nil {
 		return false, systemsql.Harmless(err)
 	}
@@ -130,6 +137,21 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, _ error
 		return false, fmt.Errorf("%w: %w", cluster.ErrRefused, r)
 	}
 	return err == nil, err
+}
+
+// checkAllCanWait refuses while a node of 0.1.0 could run the job, which would not leave an import alone.
+func (m *Migrator) checkAllCanWait(ctx context.Context) error {
+	if m.cluster.Allows(format.Third) {
+		return nil
+	}
+	census, err := m.cluster.Directory().Census(ctx, nil)
+	for class := range census {
+		if class.Migrated == directory.PastUnknown {
+			return fmt.Errorf("%w: another tool may have migrated some databases before their import; say how far with "+
+				"--applied-through MIGRATION, or none", cluster.ErrRefused)
+		}
+	}
+	return err
 }
 
 func (m *Migrator) firstColumn(ctx context.Context, db directory.Entry, sql string) (texts []string, _ error) {

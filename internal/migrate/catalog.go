@@ -225,6 +225,9 @@ func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) err
 	if err != nil {
 		return err
 	}
+	if err := m.checkAllCanWait(ctx); err != nil {
+		return err
+	}
 	if next := len(c.released()); next < len(c.history) && m.settle(ctx, c, c.history[next]) {
 		return m.Submit(ctx, s, only...)
 	}

@@ -1,9 +1,14 @@
 package migrate
 
 import (
+	"context"
+	"errors"
+	"io"
 	"sync"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -38,4 +43,32 @@ func TestAFileStartsNoMigrationOnceThatIsWithdrawnOrItsNameHeld(t *testing.T) {
 			return nil
 		}))
 	}
+}
+
+func TestAMigrationInAFileHasItsLimitOfTime(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	must(0, f.submit("1", "CREATE TABLE t AS WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT 1 FROM c) SELECT count(*) FROM c"))
+	f.work()
+	file := must(disk.NewTemp(t.TempDir()))
+	defer file.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*database.DefaultMaxCallTime)
+	defer cancel()
+	if err := f.Prepare(ctx, "acme", func() (*disk.Temp, error) { return file, nil }, io.Discard, ""); err != nil {
+		t.Errorf("it is to be created all the same: %v", err)
+	}
+}
+
+func TestBeforeTheUpgradeAnImportIsAdoptedFirst(t *testing.T) {
+	f, ctx := startFleet(t), t.Context()
+	f.old = true
+	f.create("acme", table)
+	db := must(f.find(ctx, "acme"))
+	db.Schema.Migrated = directory.PastUnknown
+	f.names.NoteSchemas(ctx, []directory.Entry{db})
+	if err := f.submit("1", insert); !errors.Is(err, cluster.ErrRefused) {
+		t.Errorf("while 0.1.0 could run it: %v", err)
+	}
+	must(f.Adopt(ctx, Adoption{"acme", []Mark{}}))
+	must(0, f.submit("1", insert))
 }
