@@ -31,10 +31,12 @@ func collectGently(ctx context.Context) {
 	samples := []runtimemetrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/sched/pauses/total/gc:seconds"},
 	}
 	read := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	var cpu machine.Meter
 	var cycle, atCycle, allocated int64
+	var pausesAtCycle uint64
 	for period := collectorPeriod; ; {
 		select {
 		case <-ctx.Done():
@@ -44,9 +46,15 @@ func collectGently(ctx context.Context) {
 		runtimemetrics.Read(samples)
 		live, room, lately := read(0), read(1)-read(0), read(2)-allocated
 		_, background := cpu.Shares(period) // a long read would keep the only processor from the rounds
+		// A collection begins with a pause. If Go has begun one, runtime.GC would add a second, which frees nothing.
+		var pauses uint64
+		for _, n := range samples[4].Value.Float64Histogram().Counts {
+			pauses += n
+		}
 		if allocated += lately; read(3) != cycle {
-			cycle, atCycle = read(3), allocated
-		} else if live > gentleAbove && room > 0 && allocated-atCycle > collectAfter(room) && background == 0 {
+			cycle, atCycle, pausesAtCycle = read(3), allocated, pauses
+		} else if live > gentleAbove && room > 0 && allocated-atCycle > collectAfter(room) && background == 0 &&
+			pauses == pausesAtCycle {
 			collectOnOneProcessor()
 		}
 		idle := lately < idleAllocation*int64(period)/int64(memoryPeriod)

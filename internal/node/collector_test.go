@@ -1,13 +1,11 @@
 package node
 
 import (
-	"fmt"
 	"runtime"
 	"sync"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/machine"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestACollectionOnOneProcessorGivesTheOthersBack(t *testing.T) {
@@ -35,11 +33,23 @@ func TestACollectionBeginsBeforeGoWouldBeginIt(t *testing.T) {
 
 // These are the shares of an overloaded node of 3 GiB, all of whose databases are busy.
 func TestGarbageGetsTheMemoryThatIsFree(t *testing.T) {
-	live, pending, inSQLite := machine.Memory()/10, machine.Memory()/4, machine.Memory()/20
-	free, room := machine.Account.Ceiling()-live-pending-inSQLite, ceilingFor(live, pending, inSQLite)-live
-	var broken error
-	if room < free/2 {
-		broken = fmt.Errorf("of %d MiB that are free, garbage and the runtime get %d", free>>20, room>>20)
+	part := min(machine.Memory(), 3<<30) / 20
+	live, overhead := 2*part, part
+	outside := machine.Account.Ceiling() - live - overhead - 5*part
+	if room := ceilingFor(live, overhead, outside) - live - overhead; room < live || room > 5*part {
+		t.Errorf("of %d MiB that are free, the limit leaves garbage %d", 5*part>>20, room>>20)
 	}
-	knownbug.Expect(t, "wide-overload-ends-in-collecting-garbage", broken)
+	if growth := growthFor(live, outside, false); growth < 100 {
+		t.Errorf("the heap may grow by %d%%", growth)
+	}
+}
+
+func TestTheRuntimesOverheadNeverTakesAllRoomFromGarbage(t *testing.T) {
+	const live, overhead = 300 << 20, 200 << 20
+	if room := ceilingFor(live, overhead, machine.Account.Ceiling()) - live - overhead; room < leastRoom || room > 2*leastRoom {
+		t.Errorf("on a full node, garbage gets %d MiB", room>>20)
+	}
+	if overhead := runtimeOverhead(); overhead <= 0 || overhead > 1<<30 {
+		t.Errorf("the overhead is %d bytes", overhead)
+	}
 }

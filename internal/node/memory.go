@@ -20,8 +20,8 @@ const (
 	// A node that has just got busy would collect several times a second. So a small heap may grow
 	// by busyRoom, if that is no more than busyGrowth percent.
 	busyRoom, busyGrowth = 128 << 20, 400
-	// leastRoom is for garbage, and for the runtime's own memory, when there is none to spare.
-	leastRoom = 96 << 20
+	// leastRoom is for garbage when there is none to spare.
+	leastRoom = 64 << 20
 	// maxSpare is what the arena may keep of the memory that has been freed.
 	maxSpare = 96 << 20
 
@@ -35,6 +35,10 @@ const (
 	idleAfter, idleUntil = 4 * time.Second, 2 * time.Minute
 )
 
+// neededRoom is the garbage that a busy node gets even beyond its usual size, as far as the account's ceiling allows.
+// Marking costs as much however little it frees, so with less an overloaded node would do little else.
+func neededRoom(live int64) int64 { return min(live*maxGrowth/100, maxRoom) }
+
 // growthFor returns by what percentage the heap may grow before the next collection. The arena and
 // SQLite are outside it. They take room from it, and also show how hard the node works.
 func growthFor(live, outside int64, idle bool) int {
@@ -42,16 +46,32 @@ func growthFor(live, outside int64, idle bool) int {
 	affordable := machine.Memory()/5*2 - used
 	room := min(affordable, used*maxGrowth/100, maxRoom)
 	if !idle {
-		room = max(room, min(busyRoom, affordable, used*busyGrowth/100))
+		room = max(room, neededRoom(live), min(busyRoom, affordable, used*busyGrowth/100))
 	}
 	return int(max(room, used*minGrowth/100) * 100 / live)
 }
 
 // ceilingFor returns the size at which the heap is collected whatever its percentage. Its garbage gets
 // what the arena and SQLite leave of the account's ceiling, and if that is nothing, just enough to go on.
-func ceilingFor(live, inArena, inSQLite int64) int64 {
-	wanted := max(machine.Memory()/12*5-inSQLite, inArena+live+live/4+busyRoom)
-	return max(min(wanted, machine.Account.Ceiling()-inSQLite)-inArena, live+live/16+leastRoom)
+// Go counts its own overhead against that size too.
+func ceilingFor(live, overhead, outside int64) int64 {
+	wanted := max(machine.Memory()/12*5, outside+overhead+live+max(neededRoom(live), busyRoom))
+	return max(min(wanted, machine.Account.Ceiling())-outside, overhead+live+live/16+leastRoom)
+}
+
+// runtimeOverhead returns the memory that Go holds besides objects and stacks, and cannot give back.
+func runtimeOverhead() int64 {
+	samples := []runtimemetrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	runtimemetrics.Read(samples)
+	overhead := samples[0].Value.Uint64()
+	for _, s := range samples[1:] {
+		overhead -= s.Value.Uint64()
+	}
+	return int64(overhead)
 }
 
 // afterCollections signals the end of each collection, until ctx ends.
@@ -99,7 +119,7 @@ func governMemory(ctx context.Context) {
 			cycles, measured = cycle, 0
 			machine.Account.Measured(live + stacks + inSQLite + arena.InUse())
 		}
-		if next := ceilingFor(live+stacks, inArena, inSQLite); next != ceiling && limits {
+		if next := ceilingFor(live+stacks, runtimeOverhead(), inArena+inSQLite); next != ceiling && limits {
 			ceiling = next
 			debug.SetMemoryLimit(ceiling)
 		}
