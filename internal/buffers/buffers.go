@@ -41,6 +41,9 @@ func Clone(b []byte) []byte {
 	return append(make([]byte, 0, sizes[i]), b...)
 }
 
+// Reusable reports whether b's memory may come back from Clone, once its owner has freed it.
+func Reusable(b []byte) bool { return len(b) <= maxSize }
+
 // Free gives up b, to its capacity. Nothing may use any part of that afterwards.
 func Free(b []byte) {
 	i, ok := slices.BinarySearch(sizes, cap(b))

@@ -49,7 +49,7 @@ func (s *search) mayStartPass(now time.Duration) bool {
 
 // A call looks for its leader in passes: it asks the supposed leader, follows hints, asks the other
 // replicas, pauses, and starts again. It has at most one attempt outstanding, and is in exactly
-// one of these places: a contact's pending, the local Databases, Router.paused, a lookup's
+// one of these places: a contact's pending, Router.here, Router.paused, a lookup's
 // waiters, or the list that unlock works off.
 type call struct {
 	database.Call
@@ -94,7 +94,7 @@ type call struct {
 	finished bool
 	reply    database.Reply
 	next     *call
-	ranHere  func(database.Reply) // takes the reply of the local Databases
+	local    *localAttempt
 }
 
 // newCall uses the memory of one that has finished, if it can.
@@ -102,24 +102,15 @@ func (r *Router) newCall(name string, dc *database.Call, done func(database.Repl
 	c, _ := r.spare.Get().(*call)
 	if c == nil {
 		c = new(call)
-		c.ranHere = r.settler(c)
 	}
 	c.Call, c.name, c.done = *dc, name, done
 	return c
 }
 
-func (r *Router) settler(c *call) func(database.Reply) {
-	return func(reply database.Reply) {
-		r.mu.Lock()
-		defer r.unlock()
-		r.settle(c, reply)
-	}
-}
-
 // handBack ends a call that is finished, and in none of its places any more.
 func (r *Router) handBack(c *call) {
 	c.done(c.reply)
-	*c = call{ranHere: c.ranHere}
+	*c = call{local: c.local}
 	r.spare.Put(c)
 }
 
@@ -164,10 +155,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 		}
 		c.target, c.relay, c.sent = node, "", now
 		if r.issueTicket(c, now); node == r.name {
-			r.lastID++
-			c.Origin = database.Origin{Node: node, Attempt: r.lastID}
-			c.attempt = c.Origin
-			r.later(c)
+			r.attemptHere(c, now)
 			return
 		}
 		p := r.contact(node)
@@ -303,9 +291,6 @@ func (r *Router) settle(c *call, reply database.Reply) {
 	if c.relayed {
 		r.finish(c, reply)
 		return
-	}
-	if i := slices.Index(r.finalHere, c.Origin.Attempt); i >= 0 {
-		c.final, r.finalHere = true, slices.Delete(r.finalHere, i, i+1)
 	}
 	if reply.Status == database.Unknown {
 		r.noteUnknown(c, &reply)

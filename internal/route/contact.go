@@ -209,17 +209,17 @@ func (r *Router) broke(node string) {
 	if p := r.contacts[node]; p != nil {
 		now := r.now()
 		p.lost, p.answered, p.mayCall = now, 0, false
-		r.abandon(p, func(*call) bool { return true })
+		r.abandon(p.pending, func(*call) bool { return true })
 		r.resumeFor(p, now)
 	}
 }
 
 // abandon stops waiting for the chosen calls at a node.
-func (r *Router) abandon(p *contact, chosen func(*call) bool) {
+func (r *Router) abandon(pending map[uint64]*call, chosen func(*call) bool) {
 	var calls []*call // settling may add to pending
-	for id, c := range p.pending {
+	for id, c := range pending {
 		if chosen(c) {
-			delete(p.pending, id)
+			delete(pending, id)
 			calls = append(calls, c)
 		}
 	}
@@ -235,9 +235,9 @@ func (r *Router) watch(p *contact, now time.Duration) {
 	}
 	switch silence := now - cmp.Or(p.silent, now); {
 	case silence >= abandonAfter || now-p.fitAt >= unfitFor:
-		r.abandon(p, func(*call) bool { return true })
+		r.abandon(p.pending, func(*call) bool { return true })
 	case silence >= repeatAfter || r.unfit(p):
-		r.abandon(p, func(c *call) bool { return (c.traceable() || c.repeatable()) && r.hasTime(c, now) })
+		r.abandon(p.pending, func(c *call) bool { return (c.traceable() || c.repeatable()) && r.hasTime(c, now) })
 	}
 	if now-p.inquired < inquireAfter {
 		return
@@ -286,6 +286,7 @@ func (r *Router) sweep() {
 			r.giveUp(p, now)
 		}
 	}
+	r.watchHere(now)
 	r.expireLookups(now)
 	r.resume(now, func(c *call) bool { return c.wake <= now })
 	switch {

@@ -17,11 +17,10 @@ import (
 func (r *Router) MakeFinal(node string, attempt uint64) (_ database.Origin, ok bool) {
 	r.mu.Lock()
 	defer r.unlock()
-	if node == r.name { // such an attempt is never given up while it runs
-		r.finalHere = append(r.finalHere, attempt)
-		return database.Origin{}, true
+	c := r.here[attempt]
+	if node != r.name {
+		c = r.contact(node).pending[attempt]
 	}
-	c := r.contact(node).pending[attempt]
 	switch {
 	case c == nil: // it is over, and if it was answered then its leader knows how
 		since := cmp.Or(r.lastUnsure[node], r.firstID)

@@ -66,6 +66,7 @@ type Host interface {
 	Hurry()
 	Peer(node string) multiraft.PeerState
 	PeersUp() []string
+	ReadsHang() bool
 }
 
 // Databases is what a Router needs of a database.Manager.
@@ -119,17 +120,18 @@ type Router struct {
 	firstID          uint64
 	lastUnsure       map[string]uint64 // by node: see noteUnsure
 	lastID           uint64            // starts at random, so that a reply to an earlier run matches nothing
-	finalHere        []uint64          // attempts at this node; see MakeFinal
 	lastTicket       receipts.ID
 	withoutTickets   bool // set only by tests, whose replicas may keep no receipts
 
-	directory Directory
-	names     cache[string]
-	groups    cache[uint64] // for SubmitTo
-	lookups   lookups
-	contacts  map[string]*contact
-	paused    []*call
-	lost      []string // see SetLost
+	directory  Directory
+	names      cache[string]
+	groups     cache[uint64] // for SubmitTo
+	lookups    lookups
+	contacts   map[string]*contact
+	here       map[uint64]*call // at this node's Databases, by attempt
+	hangsSince time.Duration    // zero unless its reads hang
+	paused     []*call
+	lost       []string // see SetLost
 
 	sweeper  *time.Timer
 	sweepDue time.Duration // zero if the sweeper is not set
@@ -155,6 +157,7 @@ func New(o Options) *Router {
 		firstID:   first, lastID: first, lastUnsure: map[string]uint64{},
 		lastTicket: receipts.ID{Origin: rand.Uint64()},
 		lookups:    lookups{byName: map[string]*lookup{}},
+		here:       map[uint64]*call{},
 		contacts:   map[string]*contact{},
 	}
 	r.stopped, r.stop = context.WithCancel(context.Background())
@@ -177,6 +180,7 @@ func (r *Router) SetDirectory(d Directory) {
 // Submit runs a call on the named database. It does not block. done is called exactly once, on
 // any goroutine, and must not block. Its status is OK, NoGroup (no database has the name),
 // NotApplied, Unknown, BadRequest or Unauthorized, and its Leader is the node that ran the call.
+// The body may then be given to [buffers.Free], but never be overwritten.
 func (r *Router) Submit(name string, dc database.Call, done func(database.Reply)) {
 	c := r.newCall(name, &dc, done)
 	now := r.now()
@@ -262,7 +266,7 @@ func (r *Router) Close() {
 	r.stop()
 	now := r.now()
 	for _, p := range r.contacts {
-		r.abandon(p, func(*call) bool { return true })
+		r.abandon(p.pending, func(*call) bool { return true })
 		r.takeLeave(p, now)
 	}
 	r.expireLookups(now)
@@ -332,6 +336,6 @@ func (r *Router) unlock() {
 			r.handBack(c)
 			continue
 		}
-		r.databases.Submit(c.Call, c.ranHere)
+		r.submitHere(c)
 	}
 }

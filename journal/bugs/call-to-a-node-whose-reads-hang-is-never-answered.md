@@ -1,13 +1,16 @@
-# A call that is sent straight to a leader whose read hangs is never answered
+# A call that was sent straight to a leader whose read hung was never answered
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of known issues.
 
 **How it showed.** The leader's reads of one file were held up. A call through another node got its rows. The same call at the leader had no answer after 75 s.
 
-**Cause.** Only forwarded calls are given up. A local one shares its memory with the thread that hangs.
+**Cause.** Only forwarded calls were given up. A local one shared its memory with the thread that hung.
 
-**What is left to try.** Once the node's reads count as hung, settle its local calls as unanswered, and leave their buffers to that thread.
+**Fix.** Once the node's reads have hung for 10 s, the router gives up its own attempts as it does another node's, and repeats or traces them at the next leader (`route/local.go`).
+An attempt has its own copy of any body whose memory is used again, since its thread may wake at any time.
 
-**Test.** `route.TestACallThatHangsAtTheNodeThatTookItEnds`.
+**Test.** `route/hang_test.go`.
+
+**Cost.** One copy of up to 32 KiB for each call that runs where it arrived. While a read hangs, the node's sound calls of over 10 s are given up too, as forwarded ones were.

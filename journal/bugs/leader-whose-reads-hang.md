@@ -16,6 +16,6 @@ repeated ends unknown once its node has counted as down for 10 s, even if that s
 and the call that hung ended after 14 s.
 
 **Cost.** Five atomic operations for each read that may wait for the disk; not measured. One read that never returns has the whole node
-count as down until it is restarted. A call that a client has sent straight to that node, and that hangs there, is not answered.
+count as down until it is restarted. A call that a client has sent straight to that node, and that hangs there, [was mended later](call-to-a-node-whose-reads-hang-is-never-answered.md).
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.
