@@ -17,6 +17,7 @@ import (
 // withSmallAccount returns a host whose databases 1 to 8 have a table for [megabytes], and whose
 // account has room for none of the large writes below.
 func withSmallAccount(t *testing.T, o Options) *fakeHost {
+	o.IdleTimeout = time.Hour // a database that is closed gives back what it has borrowed
 	h := newFake(t, o)
 	h.pool = pages.NewPool(disk.NewMem(nil), pages.Options{MaxWriteBytes: 4 << 20})
 	for group := range uint64(8) {
