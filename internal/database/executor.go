@@ -72,10 +72,10 @@ type executor struct {
 	conditions
 	streamState
 	conn        *sqlite.Conn
-	mask        error         // if set, it stands for every error of the call: see [Call.maskErrors]
-	halt        error         // why the call cannot go on
-	started     time.Duration // if it has a transaction, is of Kind Socket, or may be starved
-	workedFrom  time.Duration // the same by its thread's clock, if it may be starved, or a little less
+	mask        error // if set, it stands for every error of the call: see [Call.maskErrors]
+	halt        error // why the call cannot go on
+	started     time.Duration
+	workedFrom  time.Duration // the same by its thread's clock, or a little less
 	ranSQL      bool
 	offClock    bool   // a request may have been dealt with, and SQLite not looked at the clock
 	commits     uint64 // of conn, when the call began
@@ -251,13 +251,8 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	if c.txn == nil && x.stream.step.txn != 0 {
 		x.stream.ended = cmp.Or(c.ended, lost)
 	}
-	timed := x.call.Key != "" || c.pinned
-	if c.txn != nil || x.call.Kind == Socket || timed {
-		x.started = x.m.now()
-	}
-	if timed {
-		x.workedFrom = x.thread.timeWithin(x.m.options.MaxCallTime/256, x.started)
-	}
+	x.started = x.m.now()
+	x.workedFrom = x.thread.timeWithin(x.m.options.MaxCallTime/256, x.started)
 	if x.stopped.Load() {
 		x.halt = sqlite.ErrInterrupted
 	}
@@ -269,17 +264,20 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.setAccess()
 }
 
-// starved reports whether err is a time limit that a keyed call might keep on a quieter node, having
-// worked for under three quarters of it. Recorded, that error would answer every retry. Any other
-// read on a snapshot must have worked for under a sixteenth, which is less than a busy node leaves it.
+// starved reports whether err is a time limit that the call might keep on a quieter node, having worked for
+// under three quarters of it. Recorded under a key, that error would answer every retry. Without one, a call must
+// have waited for a second at least, and a read on a snapshot have worked for under a sixteenth, which is less than
+// a busy node leaves it.
 func (x *executor) starved(err error) bool {
-	if err != sqlite.ErrTimeLimit || x.call.Key == "" && !x.pinned {
+	if err != sqlite.ErrTimeLimit {
 		return false
 	}
 	had := min(x.m.now()-x.started, x.m.options.MaxCallTime)
 	enough := had / 4 * 3
-	if x.call.Key == "" {
+	if x.call.Key == "" && x.pinned {
 		enough = had / 16
+	} else if x.call.Key == "" {
+		enough = min(enough, had-time.Second)
 	}
 	return threadTime(thisThread)-x.workedFrom < enough
 }

@@ -204,6 +204,15 @@ func (h *fakeHost) Lead(group uint64, lost func(), done func(leadership, error))
 		return
 	}
 	g := h.groups[group]
+	if i := slices.IndexFunc(h.commits, func(c fakeCommit) bool { return c.leadership.group == g && c.delta != nil }); i >= 0 {
+		committed := h.commits[i].done // a head must have all that came before it
+		h.commits[i].done = func(err error) {
+			committed(err)
+			h.Lead(group, lost, done)
+		}
+		h.mu.Unlock()
+		return
+	}
 	if g == nil {
 		g = &fakeGroup{store: h.pool.Store(fmt.Sprint(group), "db", pages.Position{})}
 		h.groups[group] = g

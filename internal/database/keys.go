@@ -32,6 +32,10 @@ type keyTable struct {
 	index    map[uint64]int64 // the low half of a key's hash, to its row; nil until needed
 	expireAt int64            // no row is worth deleting before then
 	spent    spent.Set
+
+	// These are explained in keystaging.go.
+	unsealedFrom int64 // the first row of this turn, if it has any
+	undated      bool  // the last row was found to be a mark
 }
 
 // memory returns about how much the view holds between calls.
@@ -166,13 +170,13 @@ const (
 
 // compare reads a row. If that is the call's own, it returns the result in it.
 func (k *keyTable) compare(id int64, check uint64, body []byte) (m match, result []byte, _ error) {
-	readable := true
+	readable, late := true, false
 	err := k.query(selectKey, func(row *sqlite.Stmt) {
 		var r keyRecord
 		switch r, readable = parseKeyRecord(row.Column(0).Bytes); {
 		case !readable || r.check != check:
 			m = otherID
-		case len(r.response) == 0 || k.resultExpired(row.Column(1).Int, r):
+		case len(r.response) == 0:
 			m = noResult
 		case r.body != xxh3.Hash(body):
 			m = otherBody
@@ -180,7 +184,13 @@ func (k *keyTable) compare(id int64, check uint64, body []byte) (m match, result
 			m = sameBody
 			result, readable = expand(r.response, 2*k.m.options.MaxResultSize)
 		}
+		late = m > noResult && k.resultExpired(row.Column(1).Int, r)
 	}, sqlite.Int(id))
+	if err == nil && late {
+		if kept, err := k.keptForStaging(id); !kept || err != nil {
+			return noResult, nil, err
+		}
+	}
 	if err == nil && !readable {
 		err = errKeyRecord
 	}
@@ -348,6 +358,7 @@ func (k *keyTable) appendRow(hash uint64, now int64, record []byte) error {
 		sqlite.Int(now), sqlite.Value{Type: sqlite.Blob, Bytes: record})
 	if err == nil {
 		k.last++
+		k.unsealedFrom = cmp.Or(k.unsealedFrom, k.last)
 	}
 	return err
 }

@@ -37,6 +37,8 @@ type large struct {
 	// untidy asks for a leadership although no call may wait, and none tidies before tidyAt.
 	untidy bool
 	tidyAt time.Duration
+	// undated says that the keys of a staged unit wait for their date: see keystaging.go.
+	undated bool
 }
 
 // outgrowsConnection reports whether the tenant should have a connection that can stage, and has not.
@@ -59,7 +61,9 @@ func (l *large) newStagedFile() *staged.File {
 func (l *large) allowFor(bytes int) {
 	o := &l.t.m.options
 	if l.worked += int64(bytes); l.worked > int64(o.spillAfter) && l.worked <= 2*l.file.Size() && l.t.conn != nil {
-		l.t.conn.Excuse(o.MaxCallTime * time.Duration(bytes) / time.Duration(o.spillAfter))
+		more := o.MaxCallTime * time.Duration(bytes) / time.Duration(o.spillAfter)
+		l.t.conn.Excuse(more)
+		l.t.pacer.patience += more
 		l.t.leadership.Hold(true) // or balancing would waste the work
 	}
 }
@@ -100,11 +104,11 @@ func (l *large) runsAgain(j *job, err error) bool {
 func (l *large) runOnWriter(x *executor, j *job, c conditions) ([]byte, *transaction, error) {
 	f := l.file
 	if f == nil {
-		return x.run(l.t, j, l.t.conn, c)
+		return l.t.pacer.run(l.t, x, j, c)
 	}
 	f.Begin()
 	l.worked = 0
-	response, txn, err := x.run(l.t, j, l.t.conn, c)
+	response, txn, err := l.t.pacer.run(l.t, x, j, c)
 	if l.t.leadership.Hold(l.t.txn != nil); err == nil && l.t.conn.Autocommit() {
 		f.RolledBack()
 	}
@@ -118,8 +122,13 @@ func (l *large) wrote() bool { return l.file != nil && l.file.End() }
 // open is lost. Reads overtake it meanwhile, as they do a long statement.
 func (l *large) commit(x *executor, j *job, response []byte) {
 	l.file.Begin()
-	if l.t.conn.Rollback(); l.t.conn.Fault() != nil {
-		l.t.fail(j, l.t.conn.Fault())
+	l.t.conn.Rollback()
+	err, hasKeys := l.t.conn.Fault(), l.t.keys.unsealedFrom != 0
+	if err == nil && hasKeys {
+		err = l.t.keys.markStaged()
+	}
+	if err != nil {
+		l.t.fail(j, err)
 		return
 	}
 	l.file.End()
@@ -140,6 +149,7 @@ func (l *large) commit(x *executor, j *job, response []byte) {
 		return
 	}
 	l.t.headState, l.last, j.wrote = headFailed, last, true
+	l.undated, l.untidy = hasKeys, l.untidy || hasKeys
 	l.t.hold(j, response)
 	l.t.commit()
 }
@@ -150,14 +160,17 @@ func (l *large) send(x *executor, j *job, draft *pages.Draft) (_ []byte, err err
 	x.show(l.t, j)
 	defer func() { err = cmp.Or(x.hide(nil), err) }()
 	x.beginStatement([]byte("COMMIT"))
-	return staged.Send(l.t.leadership, draft, func() error {
-		if x.stopped.Load() {
-			return multiraft.ErrStopped
-		}
-		x.watch.Lock()
-		defer x.watch.Unlock()
-		return x.watch.ended
-	})
+	return staged.Send(l.t.leadership, draft, x.whyEnded)
+}
+
+// whyEnded returns nil unless the node or an operator has ended the call. Any goroutine may ask.
+func (x *executor) whyEnded() error {
+	if x.stopped.Load() {
+		return multiraft.ErrStopped
+	}
+	x.watch.Lock()
+	defer x.watch.Unlock()
+	return x.watch.ended
 }
 
 // failStaged is [tenant.fail] for a call whose last delta was never proposed. The head is closed, so it takes the

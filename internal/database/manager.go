@@ -92,6 +92,9 @@ type Options struct {
 	// readPatience is how long a turn may keep reads waiting before the next call or sweep ends that.
 	readPatience time.Duration
 	crowded      func() bool
+	// So many longWrites run at once, and each may wait for the processor for writePatience in all.
+	longWrites    int
+	writePatience time.Duration
 }
 
 const defaultMaxMemory = 512 << 20
@@ -116,6 +119,7 @@ func (o Options) withDefaults() Options {
 	o.pool = cmp.Or(o.pool, sqlite.ProcessPool)
 	o.betweenMemory = cmp.Or(o.betweenMemory, machine.Memory()/betweenShare)
 	o.readPatience = cmp.Or(o.readPatience, 100*time.Millisecond)
+	o.longWrites, o.writePatience = cmp.Or(o.longWrites, ReaderThreads()), cmp.Or(o.writePatience, 30*time.Second)
 	if o.crowded == nil {
 		o.crowded = machine.Crowded
 	}
@@ -159,6 +163,7 @@ type Manager struct {
 	boot    uint32 // tells this Manager's clock from any other's
 
 	reads      *timeshare.Scheduler
+	writes     *timeshare.Writes
 	roundTimer *time.Timer // RunRound's
 	reminder   *time.Timer // asks for a round while calls coalesce, or workers run beside the rounds
 	goroutines sync.WaitGroup
@@ -196,6 +201,7 @@ func newManager(h engine, o Options) *Manager {
 		born:       time.Now(),
 		boot:       rand.Uint32(),
 		reads:      timeshare.New(ReaderThreads(), placesPerCPU*ReaderThreads()),
+		writes:     timeshare.NewWrites(o.withDefaults().longWrites),
 		roundTimer: time.NewTimer(roundWait),
 		closing:    make(chan struct{}),
 		scheduler:  scheduler{idle: make(chan struct{}, 1)},
@@ -247,9 +253,9 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 // sweep gives a turn to each tenant that may have a timeout to act on. It stops when there are no
 // tenants, so an idle node has no timer.
 func (m *Manager) sweep() {
-	now := m.now()
 	m.written.fade()
 	m.mu.Lock()
+	now := m.now()
 	m.endCallsOfEndedTokens()
 	m.forgetAnswered()
 	for _, t := range m.tenants {

@@ -10,7 +10,7 @@ import (
 // Active workers give the ready databases a turn each, round robin. A node with one CPU has at most one:
 // a thread that runs everything back to back keeps the processor's caches warm. But they must never be
 // stuck. So a turn that has to wait for the disk, or is still running at two looks in a row, is detached:
-// it keeps its thread, and leaves its place to another worker.
+// it keeps its thread, and leaves its place to another worker. Those that go on working then take turns: see longwrite.go.
 const (
 	// roundWait is the longest that a round waits for a lone worker, and the time between two looks.
 	roundWait = 4 * time.Millisecond
@@ -41,6 +41,7 @@ type worker struct {
 	wake   chan struct{} // it is active, or the Manager is closed; closed to end its goroutine
 	x      *executor
 	thread *thread // while it is in a turn
+	tenant *tenant // whose turn it is
 	turn   turnAge
 }
 
@@ -81,7 +82,9 @@ func (m *Manager) wakeWorkers() {
 		x := m.newExecutor()
 		w := &worker{wake: make(chan struct{}, 1), x: x}
 		s.active, x.beforeWaiting = append(s.active, w), func() {
-			x.diskWaits++
+			if x.diskWaits++; w.tenant != nil {
+				w.tenant.pacer.standAside()
+			}
 			m.beforeDiskWait(w)
 		}
 		m.goroutines.Go(func() { m.work(w) })
@@ -119,9 +122,9 @@ func (m *Manager) workUntilIdle(w *worker) bool {
 	defer m.mu.Unlock()
 	w.thread, x.thread = thread, thread
 	for now := m.now(); m.feed(1, now) && (m.closed || slices.Contains(s.active, w)); {
-		w.turn = newTurn
-		m.ready.pop(now).takeTurn(x)
-		w.turn, now = noTurn, m.now()
+		w.turn, w.tenant = newTurn, m.ready.pop(now)
+		w.tenant.takeTurn(x)
+		w.turn, w.tenant, now = noTurn, nil, m.now()
 		if s.inline.worker == w && now > s.inline.until {
 			m.host.Kick()
 			break

@@ -41,6 +41,7 @@ type tenant struct {
 	repairState repairState
 	headState   headState
 	bulk        bulkAccount
+	pacer       writePacer
 	settings    multiraft.Settings
 	// waitedForMemory is how long the call that is running has.
 	waitedForMemory time.Duration

@@ -49,6 +49,7 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 		}
 	}
 	t.commit()
+	t.large.dateKeys()
 	// Its pages would be as cold by its next turn, and the head has them too. A transaction
 	// will be back much sooner.
 	if cold && t.conn != nil && t.txn == nil {
@@ -73,7 +74,7 @@ func (t *tenant) prefetch() {
 	}
 }
 
-const waitedTooLong = "the call waited too long behind other work on its database; retry"
+const waitedTooLong = "the call waited too long behind other work on its database or node; retry"
 
 func (t *tenant) hasRunnable() bool {
 	return t.queue.len() > 0 || t.txn == nil && t.waiting.len() > 0
@@ -235,7 +236,9 @@ func (t *tenant) commit() {
 // seal returns the turn's delta, and gives its readers their snapshots.
 func (t *tenant) seal() (delta []byte, panicked error) {
 	defer sqlite.Contain(&panicked)
-	delta = t.large.sealHead()
+	if delta = t.large.sealHead(); t.keys != nil {
+		t.keys.unsealedFrom = 0
+	}
 	for _, j := range t.held {
 		if j.reader == nil {
 			continue

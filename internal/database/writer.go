@@ -51,7 +51,7 @@ func (t *tenant) connect() error {
 	}
 	if t.conn == nil {
 		options := o.forWriter()
-		options.Account = writeAccount{t.head, t}
+		options.Account, options.Pace = writeAccount{t.head, t}, t.pacer.pace
 		conn, err := sqlite.Open(file, options)
 		if err != nil {
 			t.large.file = nil
@@ -76,6 +76,7 @@ func (t *tenant) awaitMemory(wake <-chan struct{}) (woken bool) {
 	if patience <= 0 {
 		return false
 	}
+	t.pacer.standAside()
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	select {

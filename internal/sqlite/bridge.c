@@ -77,6 +77,14 @@ static void pace(fl_conn *c) {
 	if (c->paused > c->time_limit) c->paused = c->time_limit;
 }
 
+// pace_coarsely is pace at each step of the coarse clock, which most calls never see. Go keeps the time.
+static void pace_coarsely(fl_conn *c) {
+	if (!c->coarsely_paced || !c->time_limit || fl_nanos(CLOCK_MONOTONIC_COARSE) == c->paced_at) return;
+	FL_SHIELD;
+	if (goPace(c->self)) c->stopped = FL_INTERRUPTED;
+	c->paced_at = fl_nanos(CLOCK_MONOTONIC_COARSE);
+}
+
 // fl_before_read stands in for the progress handler, which one instruction such as count(*) can keep
 // waiting for a whole table.
 void fl_before_read(fl_conn *c) {
@@ -108,6 +116,10 @@ int fl_progress(void *arg) {
 	if (c->ticks++ == 0) {
 		c->started = fl_nanos(CLOCK_MONOTONIC_COARSE);
 		if (c->paced) c->metered_from = fl_nanos(CLOCK_THREAD_CPUTIME_ID);
+		if (c->coarsely_paced) c->paced_at = c->started;
+	} else {
+		pace_coarsely(c);
+		if (c->stopped) return 1;
 	}
 	int why = fl_overdue(c);
 	if (why) {

@@ -68,7 +68,7 @@ typedef struct {
 	int impatient;
 	int64_t patient_since;
 	int64_t metered_from; // by the thread's clock
-	int paced;
+	int paced, coarsely_paced;
 	int64_t paced_at;
 	int64_t paused;
 	int read_only;

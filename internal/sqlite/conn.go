@@ -50,6 +50,9 @@ type Options struct {
 	TempDir string
 	// TempSpace, if set, is what those count against.
 	TempSpace *TempSpace
+	// Pace stands for [Conn.SetPace], at next to no cost to short statements. It is called every few milliseconds while
+	// there is a time limit, and must Excuse its own waits.
+	Pace func() error
 
 	builtInJSONB bool // compute as stock SQLite does: see jsonb.c
 }
@@ -125,6 +128,7 @@ func connect(source Source, o Options, stack int64) (*Conn, error) {
 		account:     o.Account,
 		tempDir:     o.TempDir,
 		tempSpace:   o.TempSpace,
+		pace:        o.Pace,
 		foreignKeys: true,
 	}
 	c.main = openFile{conn: c, source: source}
@@ -135,6 +139,7 @@ func connect(source Source, o Options, stack int64) (*Conn, error) {
 	c.c.file = C.uintptr_t(cgo.NewHandle(&c.main))
 	c.c.memory_limit, c.c.stack_limit = C.int64_t(o.MemoryLimit), C.int64_t(stack)
 	c.c.memory_allowed, c.c.built_in_jsonb = reserveStep, cBool(o.builtInJSONB)
+	c.c.coarsely_paced = cBool(o.Pace != nil)
 	if err := c.open(); err != nil {
 		return nil, c.closeFor(err)
 	}

@@ -82,18 +82,3 @@ func TestAWriteThatIsStagedEndsNoSnapshot(t *testing.T) {
 	}
 	knownbug.ExpectRace(t, "staging-ends-reports", errors.Join(ended...))
 }
-
-func TestAKeysLifetimeBeginsWithItsCommit(t *testing.T) {
-	c, n := startWithPages(t, harness.Options{Nodes: 1}, 60)
-	n.Stop()
-	n.Flags = []string{"--key-lifetime", "10s", "--slow-sync", "70ms"}
-	n.Start()
-	c.WaitReady()
-	keyed := n.Client
-	keyed.Key = "k"
-	post := func() error { _, err := keyed.Exec("acme", "UPDATE big SET v = v + 1 WHERE id <= 20000"); return err }
-	if err := post(); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.ExpectRace(t, "key-expires-while-its-write-stages", post())
-}

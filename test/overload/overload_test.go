@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -126,29 +125,4 @@ func TestAKeyedResultCanBeReadBack(t *testing.T) {
 		broken = fmt.Errorf("the answer had %d bytes, and its repeat is %.200s", len(first), again)
 	}
 	knownbug.ExpectRace(t, "oversized-result-is-called-damaged", broken)
-}
-
-func TestSomeOfManySlowWritesCommit(t *testing.T) {
-	const sample, alone = 5_000_000, 6 * time.Second
-	n := start(t, "SELECT 1")
-	write := func(name string, steps int) error {
-		_, err := n.Exec(name, "CREATE TABLE totals AS SELECT count(*) FROM "+series(steps))
-		return err
-	}
-	began := time.Now()
-	must(t, write("acme", sample))
-	steps := int(sample * alone / time.Since(began))
-	var wg sync.WaitGroup
-	failures := make([]error, 10)
-	for i := range failures {
-		name := fmt.Sprint("firm-", i)
-		must(t, n.Create(name, nil))
-		wg.Go(func() {
-			if err := write(name, steps); !harness.Refused(err) {
-				failures[i] = err
-			}
-		})
-	}
-	wg.Wait()
-	knownbug.ExpectRace(t, "slow-writes-at-once-all-time-out", errors.Join(failures...))
 }

@@ -1,0 +1,81 @@
+package database
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+const endlessTable = "CREATE TABLE total AS " + endless
+
+func countingWrite(steps int) string {
+	return fmt.Sprintf("CREATE TABLE total AS %s SELECT count(*) FROM (SELECT i FROM n LIMIT %d)", counted, steps)
+}
+
+func TestOfManyLongWritesOnlyOneThatHasHadItsTimeIsCalledTooLong(t *testing.T) {
+	h := newFake(t, Options{MaxCallTime: 500 * time.Millisecond, longWrites: 1, writePatience: 100 * time.Millisecond})
+	var replies []<-chan Reply
+	for group := range uint64(8) {
+		replies = append(replies, h.clientOf(1+group).send("CREATE TABLE first(a)", endlessTable))
+	}
+	refused := 0
+	for i, reply := range replies {
+		c := h.clientOf(uint64(1 + i))
+		if got := c.read(reply); got == "not_applied" {
+			refused++
+			c.expect("0", "SELECT count(*) FROM sqlite_schema")
+		} else if got != "ok SQLITE_INTERRUPT" {
+			t.Errorf("got %s", got)
+		}
+	}
+	if refused == 0 || refused == len(replies) {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
+func TestAWaitForATurnIsOffTheClock(t *testing.T) {
+	const limit, writes = 200 * time.Millisecond, 5
+	h := newFake(t, Options{MaxCallTime: limit, longWrites: 1, writePatience: time.Hour})
+	var replies []<-chan Reply
+	began := time.Now()
+	for group := range uint64(writes) {
+		replies = append(replies, h.clientOf(1+group).send(endlessTable))
+	}
+	for _, reply := range replies {
+		h.client().check(reply, "SQLITE_INTERRUPT")
+	}
+	if took := time.Since(began); took < writes*limit/2 {
+		t.Errorf("all had had their time after %v", took)
+	}
+}
+
+func TestEndlessWritesKeepNoBriefOneOutAndCanBeCancelledWhileTheyWait(t *testing.T) {
+	h := newFake(t, Options{MaxCallTime: time.Hour, longWrites: 1, writePatience: time.Hour})
+	var replies []<-chan Reply
+	for group := range uint64(6) {
+		replies = append(replies, h.clientOf(2+group).send(endlessTable))
+	}
+	for len(h.m.Activities(0)) < len(replies) {
+		time.Sleep(time.Millisecond)
+	}
+	h.expect("ok", countingWrite(300_000))
+	for _, a := range h.m.Activities(0) {
+		h.m.Cancel(a.ID)
+	}
+	for _, reply := range replies {
+		h.client().check(reply, "SQLITE_INTERRUPT")
+	}
+}
+
+func TestAWriteWithoutAKeyThatSpentItsTimeWaitingIsNotApplied(t *testing.T) {
+	fs := &sluggishFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
+	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
+	h.expect("ok", "CREATE TABLE u AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 300")
+	h.atRest(func(*tenant) { h.m.options.MaxCallTime = 1500 * time.Millisecond })
+	fs.delay.Store(int64(250 * time.Millisecond))
+	h.expect("not_applied", "CREATE TABLE total AS SELECT sum(i) FROM u")
+	fs.delay.Store(0)
+}

@@ -1,0 +1,19 @@
+# Long writes take turns
+
+**The problem.** The kernel shared a CPU equally among long writes, so [ten that needed 6 s each all ran out of time](../bugs/slow-writes-at-once-all-time-out.md).
+
+**The rule.** After 8 ms of work a write runs only in its turns, one write for each CPU (`database/timeshare/writes.go`). Turns go alternately to the oldest and to the one that has had least.
+The oldest gets half of the CPU beside one other, and three quarters beside three or more. A write gives its slot up while it waits for the disk or for memory, and loses it after 100 ms inside one function.
+
+Only this was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Oldest first, each to its end | One tenant's endless statement would stop every write of 10 ms for 30 s, and a large `VACUUM` would have them refused |
+| The reads' policy | It shares equally among long ones, which is the bug. It also refuses within a second, and a migration's 16 brief writes would be refused where they succeed now |
+| Only count CPU time | All would end together, after a time without bound. Those in Go would still take the runtime's processors |
+| Refuse the oldest too, once it has waited for 30 s | Under steady overload each is nearly that old when it becomes the oldest, so none would finish |
+
+**Why refusals take 30 s.** Nobody knows a write's length beforehand. With less patience, sets of writes that used to finish together within 30 s would be refused in part.
+
+**The clock.** The reads' pacing costs each call a system call and a call into Go. The writer's connection instead calls Go only when the kernel's coarse clock has stepped, which most calls never see.
