@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/commit"
 )
@@ -14,15 +15,28 @@ import (
 // reserved begins the name of a file of the [Reserve], so that nobody takes it for a pack that is to be sent.
 const reserved = "reserve-"
 
-// A Reserve keeps in a spool the changes that a follower's log may drop before their leader can save them. They are
+// A Reserve keeps in a spool the changes that a replica's log may drop before their leader can save them. They are
 // uploaded only if a chain turns out to lack them. It is safe for concurrent use, with one caller of Add.
 type Reserve struct {
 	spool *Spool
 	local *Archive
+	pacer *hurriable
 
 	mu    sync.Mutex
 	packs []*Pack // in order
 	size  int64
+}
+
+type hurriable struct {
+	Pacer
+	hurried atomic.Bool
+}
+
+func (h *hurriable) Occupy(work func() error) error {
+	if h.hurried.Load() {
+		return work()
+	}
+	return h.Pacer.Occupy(work)
 }
 
 // Reserve returns the spool's, with what is sound of the files that earlier processes have left in it.
@@ -30,6 +44,8 @@ func (s *Spool) Reserve() *Reserve {
 	on := s.SpoolDisk
 	on.prefix = reserved
 	r := &Reserve{spool: s.archive.Spool(s.node, on), local: &Archive{key: s.archive.key, store: spoolStore{on: on}}}
+	r.pacer = &hurriable{Pacer: on.Pacer}
+	r.spool.Pacer = r.pacer
 	packs, _ := r.spool.leftovers() // a later start may find the rest
 	for _, p := range packs {
 		p.sections, _ = r.local.readFooter(context.Background(), p.Key(), p.Size)
@@ -39,8 +55,9 @@ func (s *Spool) Reserve() *Reserve {
 	return r
 }
 
-// Add keeps some runs durably.
-func (r *Reserve) Add(runs []*commit.Run) error {
+// Add keeps some runs durably. If writes wait for that, it does not give way to them.
+func (r *Reserve) Add(runs []*commit.Run, awaited bool) error {
+	r.pacer.hurried.Store(awaited)
 	p, err := r.spool.Add(runs)
 	if err != nil {
 		return err
@@ -75,6 +92,36 @@ func (r *Reserve) Shrink(size int64) {
 	for n := len(r.packs) - 1; n >= 0 && (r.size > size || size <= 0); n-- {
 		dropped, r.size, r.packs = append(dropped, r.packs[n]), r.size-r.packs[n].Size, r.packs[:n]
 	}
+	r.mu.Unlock()
+	for _, p := range dropped {
+		r.spool.Drop(p)
+	}
+}
+
+// Reach returns the last index that it has of each group.
+func (r *Reserve) Reach() map[uint64]uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	reach := map[uint64]uint64{}
+	for _, p := range r.packs {
+		for _, s := range p.sections {
+			reach[s.Group] = max(reach[s.Group], s.To.Index)
+		}
+	}
+	return reach
+}
+
+// Forget drops the files whose changes are all saved.
+func (r *Reserve) Forget(saved func(group, index uint64) bool) {
+	var dropped []*Pack
+	r.mu.Lock()
+	r.packs = slices.DeleteFunc(r.packs, func(p *Pack) bool {
+		needed := slices.ContainsFunc(p.sections, func(s section) bool { return !saved(s.Group, s.To.Index) })
+		if !needed {
+			dropped, r.size = append(dropped, p), r.size-p.Size
+		}
+		return !needed
+	})
 	r.mu.Unlock()
 	for _, p := range dropped {
 		r.spool.Drop(p)

@@ -10,6 +10,7 @@ import (
 type Buffer struct {
 	limit    int64
 	halfFull func()
+	pressed  chan struct{}
 
 	mu     sync.Mutex
 	runs   []*Run
@@ -20,7 +21,7 @@ type Buffer struct {
 // NewBuffer returns a buffer of about limit bytes, which one large change may exceed. It calls halfFull,
 // which must not block, when it had better be emptied.
 func NewBuffer(limit int64, halfFull func()) *Buffer {
-	return &Buffer{limit: limit, halfFull: halfFull, latest: map[uint64]*Run{}}
+	return &Buffer{limit: limit, halfFull: halfFull, pressed: make(chan struct{}, 1), latest: map[uint64]*Run{}}
 }
 
 // Now returns the present, as the Time of a change.
@@ -64,3 +65,14 @@ func (b *Buffer) Take() []*Run {
 	b.runs, b.latest, b.size = nil, make(map[uint64]*Run, len(runs)), 0
 	return runs
 }
+
+// Press tells the consumer that the log needs the room of changes which are not released yet.
+func (b *Buffer) Press() {
+	select {
+	case b.pressed <- struct{}{}:
+	default:
+	}
+}
+
+// Pressed receives after any number of calls to Press.
+func (b *Buffer) Pressed() <-chan struct{} { return b.pressed }

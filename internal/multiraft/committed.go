@@ -69,10 +69,15 @@ type Retainer interface {
 // Retainer returns it.
 func (e *Engine) Retainer() Retainer { return e.wal }
 
-// Tap is [files.Scheduler.Tap].
+// Tap is [files.Scheduler.Tap]. The buffer also hears when the log needs its room.
 func (e *Engine) Tap(buffer *commit.Buffer) {
 	e.tap.Store(buffer)
 	e.files.Tap(buffer)
+	e.wal.OnPress(func() {
+		if buffer != nil && e.serving() { // or else no change could be read
+			buffer.Press()
+		}
+	})
 }
 
 // current returns a replica that is [Committed.Current].

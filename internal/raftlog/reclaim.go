@@ -91,6 +91,7 @@ func (l *Log) Maintain(keep int64) *Chore {
 		keep = 0 // the only space to be had is our own
 	}
 	l.raiseMaxSize()
+	l.held = false
 	l.trim(keep, maxVisits)
 
 	if l.exposed && l.writing == nil && !l.changed {
@@ -163,7 +164,8 @@ func (l *Log) vacateNext(visits *int) bool {
 func (l *Log) dropOldest(visits *int) bool {
 	oldest := &l.spans[0]
 	for n := len(oldest.streams); n > 0; n-- {
-		if *visits--; *visits < 0 || oldest.streams[n-1].holds(l.spans[1].start) {
+		l.held = oldest.streams[n-1].holds(l.spans[1].start)
+		if *visits--; *visits < 0 || l.held {
 			return false
 		}
 		oldest.streams[n-1].dropBefore(l.spans[1].start)

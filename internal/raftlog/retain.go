@@ -25,6 +25,7 @@ type earlierBase struct {
 type retention struct {
 	noConsumer bool
 	holdUpTo   int64
+	held       bool
 }
 
 // SetConsumer says whether there is one, as is assumed at first. If not, earlier bases are forgotten.
@@ -40,6 +41,9 @@ func (l *Log) SetConsumer(present bool) {
 // Hold has Maintain and Shrink free nothing that the consumer may need, unless the log is larger than size or
 // is [Log.Starved].
 func (l *Log) Hold(size int64) { l.holdUpTo = size }
+
+// Held reports whether the last Maintain would have freed more but for that.
+func (l *Log) Held() bool { return l.held }
 
 // Release says that the consumer needs no entry of a group up to an index.
 func (l *Log) Release(group, index uint64) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -33,6 +34,8 @@ type backedScene struct {
 	// turn is held by the scene, except while time passes for the savers.
 	turn   sync.Mutex
 	savers map[*node]*simSaver
+	// spools outlast their processes, if there are any.
+	spools map[*node]*disk.Mem
 }
 
 // A simSaver is also its own [saver.Source].
@@ -108,7 +111,7 @@ func (s *backedScene) startSaver(n *node) {
 	source := &simSaver{s: s, p: n.process, kill: kill}
 	source.Saver = saver.New(saver.Options{
 		Archive: s.archive.Location(), Node: n.name, Source: source, Log: slog.New(slog.DiscardHandler),
-		Spool:      backup.SpoolDisk{FS: disk.NewMem(nil), Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
+		Spool:      backup.SpoolDisk{FS: cmp.Or(s.spools[n], disk.NewMem(nil)), Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
 		SpoolLimit: 1 << 20, Spare: func() int64 {
 			if ctx.Err() != nil { // a process that is killed makes no last pack
 				return 0
@@ -178,9 +181,9 @@ func (v *simSaver) Release(indexes map[uint64]uint64) {
 	}
 }
 
-func (v *simSaver) AskLeaders(_ context.Context, groups []uint64, answer func(map[uint64]uint64)) {
+func (v *simSaver) AskLeaders(_ context.Context, q saver.Question, answer func(map[uint64]uint64)) {
 	for _, other := range v.members() {
-		answer(other.Releasable(groups))
+		answer(other.Answer(q))
 	}
 }
 

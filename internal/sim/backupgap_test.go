@@ -2,14 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // In these scenes run is time that passes only for the nodes: their savers are as late as the scene likes.
@@ -92,7 +93,62 @@ func TestNoGapFromAPowerLossAfterABurstThatOverfillsTheLogs(t *testing.T) {
 			n.crash(true)
 			n.boot()
 		}
-		knownbug.Expect(t, "power-loss-after-a-burst-leaves-a-gap", s.findGap())
+		s.pass(3 * time.Second) // no write finds room before the savers have started
+		s.expectNoGap()
+	})
+}
+
+// neighbour makes a database for which no log keeps anything.
+func (s *backedScene) neighbour() *database {
+	db := s.create(s.b, s.c, s.a)
+	for _, n := range s.nodes {
+		n.process.engine.Retainer().Release(db.id, math.MaxUint64)
+	}
+	return db
+}
+
+// The burst ends before the next pack is due.
+func TestALogThatNeedsItsRoomHasWhatIsUnsavedCopiedAndRefusesNoWrite(t *testing.T) {
+	inParallel(t)
+	performBackedSeed(t, 0, func(s *backedScene) {
+		s.spools = map[*node]*disk.Mem{s.a: disk.NewMem(nil), s.b: disk.NewMem(nil), s.c: disk.NewMem(nil)}
+		s.restart(s.nodes...)
+		s.awaitWrite(s.db)
+		s.pass(10*time.Second + 100*time.Millisecond)
+		other := s.neighbour()
+		s.awaitWrite(s.db)
+		for range 40 {
+			s.expect(s.finish(s.begin(s.a, other, call{write: true, size: int(s.limits.Log / 32)})), nil)
+			s.pass(100 * time.Millisecond)
+		}
+		for _, n := range []*node{s.a, s.b, s.c} {
+			s.spools[n] = s.spools[n].Synced()
+			n.crash(true)
+			n.boot()
+		}
+		s.expectNoGap()
+	})
+}
+
+func TestASaverThatHangsStopsWritesOnlyOnce(t *testing.T) {
+	inParallel(t)
+	performBackedSeed(t, 0, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		other, stalls := s.neighbour(), 0
+		for range 22 {
+			began := s.now
+			s.awaitWrite(s.db)
+			for s.err == nil && !slices.ContainsFunc(s.nodes[:3], func(n *node) bool {
+				return s.finish(s.begin(n, other, call{write: true, size: int(s.limits.Log / 16)})) == nil
+			}) {
+				s.check(s.now < began+20*time.Second, "the log is held for good")
+				s.run(time.Second)
+			}
+			if s.now > began+3*time.Second && began > 45*time.Second {
+				stalls++
+			}
+		}
+		s.check(stalls == 0, "writes wait again and again")
 	})
 }
 

@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** Only the leader spooled, and during an outage no log keeps anything for the backup.
 
 **Fix.** While the store is away, followers copy what is unsaved from their logs into a *reserve* in their spools, every five seconds. A mend reads
-that when the log no longer has the changes. It outlasts restarts, and is dropped an hour after the store is back. See [the decision](../decisions/backup-reserve.md).
+that when the log no longer has the changes. It outlasts restarts, and is dropped once they are saved. See [the decision](../decisions/backup-reserve.md).
 A gap remains possible if the reserves are full, or if the log turns over in the ten or fifteen seconds before a follower notices the outage.
 
 **Test.** `saver.TestFollowersKeepWhatALeaderThatDiesDuringAnOutageHasNotSaved`.

@@ -1,13 +1,19 @@
 # A power loss after a burst of writes leaves a gap in the backup
 
-Status: open
+Status: fixed
 
 **Found by.** The checker of promises, in one of two runs with large writes and a log of 32 MiB.
 
 **How it shows.** All nodes lose power while the bucket works. The databases keep every write, but some seconds of their history cannot be restored. The gap is listed.
 
-**Cause.** A log that needs its room gives up even what is unsaved. For up to five seconds a change is otherwise only in the leader's memory, and then in a pack that is not synced unless it has waited ten more.
+**Cause.** A log that needed its room gave up even what was unsaved. For up to five seconds a change was otherwise only in the leader's memory, and then in a pack that was not synced.
 
-**Left to try.** No fix has been tried. Have the log tell the saver when it begins to press, make and sync a pack at once, and free those entries only after that. Writes would then wait for the node's own disk, but not for the bucket.
+**Fix.** Such a log now presses its saver, which copies what is unsaved into [the reserve](../decisions/backup-reserve.md), syncs that, and releases it. That takes only the node's own disk.
+If the reserve has no room, it is released at once. A saver that does not answer is waited for once, for ten seconds.
+Syncing the leader's pack would not have done: a node that restarts with a full log has nothing in its buffer.
 
-**Test.** `sim.TestNoGapFromAPowerLossAfterABurstThatOverfillsTheLogs`.
+**Tests.** In `sim`: `TestNoGapFromAPowerLossAfterABurstThatOverfillsTheLogs`, `TestALogThatNeedsItsRoomHasWhatIsUnsavedCopiedAndRefusesNoWrite` and `TestASaverThatHangsStopsWritesOnlyOnce`.
+Three real nodes with logs of 32 MiB, killed twice under four writers of 1 MB rows, had 7 gaps before (one run) and none after (two).
+
+**Cost.** In those runs the log turned over each second. The large writes kept their rate, about 25 a second, but a small neighbour had a third of its writes refused as overloaded, where it had none.
+A log that holds half a minute of writes is not pressed.

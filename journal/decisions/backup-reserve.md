@@ -8,7 +8,8 @@ While the bucket is away, a change should outlive its leader.
 | Followers spool ordinary packs | Every change would be uploaded three times. A leader takes another node's pack of its own term for a clone's, and 0.1.0 would declare a conflict. Changes read from a log also have coarser times than the leader's |
 | **Followers keep a reserve, and upload from it only when asked to mend** | No new object or message, so it needs no cluster version. 0.1.0 passes over the files, and leaves them on the disk |
 
-A follower that leads nothing busy has no upload to fail. So it asks the leaders how far they have saved, and probes the store when one is a round late.
+A follower that leads nothing busy has no upload to fail. So it asks the leaders how far they have saved, and copies what one is two rounds late with.
+At first it probed the store instead, which says nothing of the leader's own route. A log that needs its room uses the same reserve.
 
 One guess was wrong: that a replica needs no reserve for what it had when the saver first saw it. A database can be created and written between two looks.
 Only what a node has at its start is left out now.

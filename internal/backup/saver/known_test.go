@@ -65,28 +65,3 @@ func TestAnErasureLeavesNoUnfinishedUpload(t *testing.T) {
 		knownbug.Expect(t, "erase-leaves-an-unfinished-upload", broken)
 	})
 }
-
-func TestFollowersKeepWhatALeaderThatAloneLacksTheStoreHasNotSaved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, route := newWorld(t, 0, 2, 1), t.TempDir()+"/route"
-		g := w.groups[0]
-		must(t, os.Symlink(w.dir, route))
-		w.routes = map[int]string{0: route}
-		w.restart(0)
-		w.writeForGood(g)
-		must(t, os.Remove(route))
-		for range 8 {
-			w.write(g, 100)
-			time.Sleep(3 * packEvery)
-			w.freeLog(g)
-		}
-		w.crash(0)
-		must(t, os.Symlink(w.dir, route))
-		time.Sleep(2 * watchEvery)
-		var broken error
-		if missing := w.audit(g); missing > 0 {
-			broken = fmt.Errorf("%d states are missing", missing)
-		}
-		knownbug.ExpectRace(t, "leader-cut-off-from-the-bucket-has-no-second-holder", broken)
-	})
-}

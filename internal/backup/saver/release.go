@@ -46,22 +46,38 @@ func (s *Saver) retain(ctx context.Context) {
 	}
 }
 
-// releasable returns an index up to which no mend will need the database's entries.
-func (d *database) releasable() uint64 {
-	noChain := !d.plan.doneAt.IsZero() && d.base != soundBase
-	if d.has(d.now.Point) || noChain || min(time.Since(d.since), time.Since(d.fileSavedAt)) > giveUpAfter {
+// lacksAfter returns the index from which a mend would continue the database's chain, given all the time it needs.
+func (d *database) lacksAfter() uint64 {
+	if noChain := !d.plan.doneAt.IsZero() && d.base != soundBase; noChain {
 		return max(d.head.Index, d.now.Index)
 	}
 	return d.head.Index
 }
 
-// Releasable returns those indexes by group, for the groups that the node leads.
-func (s *Saver) Releasable(groups []uint64) map[uint64]uint64 {
+// releasable returns an index up to which no log need keep the database's entries.
+func (d *database) releasable() uint64 {
+	if d.has(d.now.Point) || min(time.Since(d.since), time.Since(d.fileSavedAt)) > giveUpAfter {
+		return max(d.head.Index, d.now.Index)
+	}
+	return d.lacksAfter()
+}
+
+// A Question asks the leaders of some groups how far their logs are releasable.
+type Question struct {
+	Groups []uint64
+	// Saved asks instead how far they are saved, which leaves out what a leader has given up waiting for.
+	Saved bool
+}
+
+// Answer returns those indexes by group, for the groups that the node leads.
+func (s *Saver) Answer(q Question) map[uint64]uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	indexes := map[uint64]uint64{}
-	for _, group := range groups {
-		if d := s.databases[group]; d != nil {
+	for _, group := range q.Groups {
+		if d := s.databases[group]; d != nil && q.Saved {
+			indexes[group] = d.lacksAfter()
+		} else if d != nil {
 			indexes[group] = d.releasable()
 		}
 	}
@@ -71,24 +87,31 @@ func (s *Saver) Releasable(groups []uint64) map[uint64]uint64 {
 // releaseFollowers asks the leaders about the replicas that have kept something.
 func (s *Saver) releaseFollowers(ctx context.Context) {
 	for sleep(ctx, packEvery) {
+		s.releaseOwnDatabases()
 		var asked []uint64
-		released := map[uint64]uint64{}
 		s.mu.Lock()
 		for group, p := range s.replicas {
-			switch {
-			case !p.retains:
-			case !p.tenant:
-				released[group] = math.MaxUint64
-			case s.databases[group] == nil && len(asked) < maxAsked:
+			if p.retains && p.tenant && s.databases[group] == nil && len(asked) < maxAsked {
 				asked = append(asked, group)
 			}
 		}
 		s.mu.Unlock()
-		if len(released) > 0 {
-			s.o.Source.Release(released)
-		}
 		if len(asked) > 0 {
-			s.o.Source.AskLeaders(ctx, asked, s.o.Source.Release)
+			s.o.Source.AskLeaders(ctx, Question{Groups: asked}, s.o.Source.Release)
 		}
+	}
+}
+
+// releaseOwnDatabases lets go of the cluster's, whose changes are not saved.
+func (s *Saver) releaseOwnDatabases() {
+	released := map[uint64]uint64{}
+	s.mu.Lock()
+	for group, p := range s.replicas {
+		if p.retains && !p.tenant {
+			released[group] = math.MaxUint64
+		}
+	}
+	if s.mu.Unlock(); len(released) > 0 {
+		s.o.Source.Release(released)
 	}
 }

@@ -10,144 +10,219 @@ import (
 	"github.com/flotilla-db/flotilla/internal/commit"
 )
 
-// While the store is away the logs keep nothing for it, and a leader's spool would be the only holder of what is
-// unsaved. So followers copy that from their logs into a [backup.Reserve], where a mend finds it if the leader dies.
+// A log cannot keep what is unsaved for long, and a leader's memory or spool would then be its only holder. So replicas
+// copy that from their logs into a [backup.Reserve], where a mend finds it if the leader dies. They do so when their own
+// store fails, when the leader is late for whatever reason, and when the log needs its room.
 
 const (
-	// reserveLasts is how long the reserve is kept once the store works again. Leaders have mended their chains by then.
+	// lateAfter is how long a leader may take to save a change that a follower has seen.
+	lateAfter = packEvery * 3 / 2
+	// reserveLasts is how long the reserve keeps changes of databases that have left the node, for which no leader is asked.
 	reserveLasts = time.Hour
-	// probePatience is how long a store may take before it counts as away.
-	probePatience = 2 * time.Second
+	// pressPause lets a log free what was released before it is heard again.
+	pressPause = 10 * time.Millisecond
 )
 
-// A follower is what keepReserve knows of the replicas whose changes are not in the node's own packs.
-type follower struct {
+// A holder keeps the reserve.
+type holder struct {
 	*Saver
-	// safe has, for each, an index up to which changes are saved, reserved, or from before the node's start.
-	safe map[uint64]uint64
-	// applied has how far each had got by the last round.
-	applied map[uint64]uint64
-	// barren has how far each had got when its log last gave nothing, so that an idle one is not read again.
-	barren map[uint64]uint64
-	away   bool
+	// holding is never held while another node or the store is asked, since writes may wait for it.
+	holding sync.Mutex
+	held    map[uint64]*holding // by group, for each tenant's replica
+}
+
+// A holding is how far a replica's changes have got, in indexes.
+type holding struct {
+	// saved is by the word of a leader.
+	applied, saved, reserved uint64
+	// excused changes are not copied for being late: they are in the node's own spool, or from before its start, or
+	// they are entries that change nothing.
+	excused uint64
+	// owed had been applied by owedAt.
+	owed   uint64
+	owedAt time.Time
+	// retains is that of a [Replica].
+	retains bool
+}
+
+func (h *holding) safe() uint64 { return max(h.saved, h.reserved) }
+
+func (h *holding) unsafe() bool { return max(h.safe(), h.excused) < h.applied }
+
+// late must be called in every round.
+func (h *holding) late() bool {
+	if max(h.saved, h.excused) >= h.owed {
+		h.owed, h.owedAt = h.applied, time.Now()
+	}
+	return time.Since(h.owedAt) > lateAfter
 }
 
 // keepReserve makes a round after each pack, whose scan it shares.
 func (s *Saver) keepReserve(ctx context.Context) {
-	f := follower{Saver: s, safe: map[uint64]uint64{}, barren: map[uint64]uint64{}}
+	f := &holder{Saver: s}
+	go f.makeRoom(ctx)
 	var packed time.Time
-	for awayAt := time.Now(); s.await(ctx, func() bool {
+	for neededAt := time.Now(); s.await(ctx, func() bool {
 		last := packed
 		packed = s.packedAt
 		return packed.After(last)
 	}); {
-		if f.round(ctx); f.away {
-			awayAt = time.Now()
-		} else if time.Since(awayAt) > reserveLasts {
-			s.reserve.Shrink(0)
-			clear(f.barren)
+		if f.round(ctx) {
+			neededAt = time.Now()
+		} else if time.Since(neededAt) > reserveLasts {
+			s.reserve.Forget(func(group, _ uint64) bool { return !s.hasReplica(group) })
 		}
 		sleep(ctx, releaseEvery)
 	}
 }
 
-func (f *follower) round(ctx context.Context) {
-	before := f.applied
-	f.applied = map[uint64]uint64{}
+func (s *Saver) hasReplica(group uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.replicas[group].tenant
+}
+
+// look takes in the last scan. It needs f.holding.
+func (f *holder) look() {
+	var reach map[uint64]uint64
+	if f.held == nil {
+		f.held, reach = map[uint64]*holding{}, f.reserve.Reach()
+	}
 	f.mu.Lock()
-	failing, conflict := !f.mayWrite() || f.chores[uploading].err != nil, f.conflict != nil
-	trusting := !failing && !f.away // or leaders would pass off as saved what they have given up
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.held, func(group uint64, _ *holding) bool { return !f.replicas[group].tenant })
 	for group, p := range f.replicas {
-		if before == nil && !p.retains {
-			f.safe[group] = p.applied
+		if !p.tenant {
+			continue
 		}
-		d := f.databases[group]
-		if d != nil && trusting {
-			f.safe[group] = max(f.safe[group], d.releasable())
+		h := f.held[group]
+		if h == nil {
+			h = &holding{reserved: reach[group]}
+			if f.held[group] = h; reach != nil && !p.retains && h.reserved == 0 {
+				h.excused = p.applied
+			}
 		}
-		if d != nil && f.safe[group] >= d.inherited.Index {
-			f.safe[group] = d.now.Index // its own spool has those
-		} else if p.tenant {
-			f.applied[group] = p.applied
+		h.applied, h.retains = p.applied, p.retains
+		if d := f.databases[group]; d != nil {
+			if h.saved = max(h.saved, d.lacksAfter()); d.has(d.inherited) || max(h.safe(), h.excused) >= d.inherited.Index {
+				h.excused = max(h.excused, d.now.Index)
+			}
 		}
 	}
-	maps.DeleteFunc(f.safe, func(group, _ uint64) bool { return !f.replicas[group].tenant })
+}
+
+// round reports whether anything may still need what the reserve has.
+func (f *holder) round(ctx context.Context) (needed bool) {
+	f.askLeaders(ctx)
+	f.mu.Lock()
+	failing := !f.mayWrite() || f.chores[uploading].err != nil
 	f.mu.Unlock()
-	if conflict {
-		f.away = false
-		return
-	}
-	if trusting {
-		f.askLeaders(ctx)
-	}
-	// A node that leads nothing busy learns of an outage only from leaders that are late.
-	if f.away = failing || (f.away || len(f.unsafe(before)) > 0) && !f.storeWorks(ctx); f.away {
-		if err := f.reserveUnsafe(ctx); err != nil && ctx.Err() == nil {
-			f.o.Log.Debug("cannot keep a second copy of the changes that wait for the backup's store", "error", err)
+	f.holding.Lock()
+	defer f.holding.Unlock()
+	var due []uint64
+	for group, h := range f.held {
+		if (h.late() || failing) && h.unsafe() {
+			due = append(due, group)
 		}
+		needed = needed || h.reserved > h.saved
 	}
+	f.reserve.Forget(func(group, index uint64) bool { return f.held[group] != nil && index <= f.held[group].saved })
+	f.keep(ctx, due, false)
+	return needed || failing
 }
 
-// unsafe returns the groups that the node follows, and that are not safe up to their index.
-func (f *follower) unsafe(indexes map[uint64]uint64) (groups []uint64) {
-	for group, index := range indexes {
-		if f.safe[group] < min(index, f.applied[group]) {
-			groups = append(groups, group)
+func (f *holder) askLeaders(ctx context.Context) {
+	var asked []uint64
+	f.holding.Lock()
+	f.look()
+	for group, h := range f.held {
+		if h.unsafe() || h.reserved > h.saved {
+			asked = append(asked, group)
 		}
 	}
-	return groups
-}
-
-func (f *follower) askLeaders(ctx context.Context) {
-	var answering sync.Mutex
-	for groups := range slices.Chunk(f.unsafe(f.applied), maxAsked) {
-		f.o.Source.AskLeaders(ctx, groups, func(saved map[uint64]uint64) {
-			answering.Lock()
-			defer answering.Unlock()
+	f.holding.Unlock()
+	for groups := range slices.Chunk(asked, maxAsked) {
+		f.o.Source.AskLeaders(ctx, Question{Groups: groups, Saved: true}, func(saved map[uint64]uint64) {
+			f.holding.Lock()
+			defer f.holding.Unlock()
 			for group, index := range saved {
-				f.safe[group] = max(f.safe[group], index)
+				if h := f.held[group]; h != nil {
+					h.saved = max(h.saved, index)
+				}
 			}
 		})
 	}
 }
 
-func (f *follower) storeWorks(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probePatience)
-	defer cancel()
-	_, err := f.archive.Probe(ctx)
-	return err == nil
+// makeRoom releases all that the log retains whenever it needs the room, once the reserve has what it can take of that.
+func (f *holder) makeRoom(ctx context.Context) {
+	for sleep(ctx, pressPause) {
+		select {
+		case <-f.buffer.Pressed():
+		case <-ctx.Done():
+			return
+		}
+		f.scan()
+		f.holding.Lock()
+		f.look()
+		released := map[uint64]uint64{}
+		for group, h := range f.held {
+			if h.retains {
+				released[group] = h.applied
+			}
+		}
+		f.keep(ctx, slices.Collect(maps.Keys(released)), true)
+		if f.holding.Unlock(); ctx.Err() == nil {
+			f.o.Source.Release(released)
+			f.releaseOwnDatabases()
+		}
+	}
 }
 
-// reserveUnsafe takes up to half of the spool, and gives that back when the node's own packs need it.
-func (f *follower) reserveUnsafe(ctx context.Context) error {
+func (f *holder) keep(ctx context.Context, groups []uint64, awaited bool) {
+	if len(groups) == 0 {
+		return
+	}
+	if err := f.copyUnsafe(ctx, groups, awaited); err != nil && ctx.Err() == nil {
+		f.o.Log.Debug("cannot keep a second copy of the changes that wait for the backup's store", "error", err)
+	}
+}
+
+// copyUnsafe takes up to half of the spool, and gives that back when the node's own packs need it. It needs f.holding.
+func (f *holder) copyUnsafe(ctx context.Context, groups []uint64, awaited bool) error {
 	spare, reserved := f.o.Spare(), f.reserve.Size()
 	f.mu.Lock()
 	room := min(f.spoolRoom(spare+reserved), f.o.SpoolLimit/2) - reserved
+	conflict := f.conflict != nil
 	f.mu.Unlock()
-	if f.reserve.Sections() >= maxSections {
+	if conflict || f.reserve.Sections() >= maxSections {
 		return nil
 	}
 	var runs []*commit.Run
 	var size int64
-	reached := map[uint64]uint64{}
 	flush := func() (err error) {
 		if len(runs) > 0 {
-			err = f.reserve.Add(runs)
+			err = f.reserve.Add(runs, awaited)
 		}
-		if runs, size = nil, 0; err == nil {
-			maps.Copy(f.safe, reached)
+		for _, run := range runs {
+			if err == nil {
+				f.held[run.Group].reserved = run.To.Index
+			}
 		}
+		runs, size = nil, 0
 		return err
 	}
-	for _, group := range f.unsafe(f.applied) {
-		for after := f.safe[group]; after < f.applied[group] && f.barren[group] != f.applied[group] && room > 0; {
+	for _, group := range groups {
+		h := f.held[group]
+		for after := h.safe(); after < h.applied && room > 0; {
 			run, done, err := f.readChanges(ctx, group, after, func(*commit.Run) bool { return true })
-			if err != nil || run.Size == 0 { // the rest are no changes, or none that has ended yet
-				f.barren[group] = f.applied[group]
-				done()
+			if err != nil || run.Size == 0 {
+				if done(); err == nil { // the rest are no changes, or none that has ended yet
+					h.excused = h.applied
+				}
 				break
 			}
-			after, reached[group] = run.To.Index, run.To.Index
+			after = run.To.Index
 			if runs, size, room = append(runs, run), size+run.Size, room-run.Size; size >= mendBytes {
 				err = flush()
 			}

@@ -1,6 +1,7 @@
 package saver
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -34,4 +35,67 @@ func TestFollowersKeepWhatALeaderThatDiesDuringAnOutageHasNotSaved(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestFollowersKeepWhatALeaderThatAloneLacksTheStoreHasNotSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, route := newWorld(t, 0, 2, 1), t.TempDir()+"/route"
+		g := w.groups[0]
+		must(t, os.Symlink(w.dir, route))
+		w.routes = map[int]string{0: route}
+		w.restart(0)
+		w.writeForGood(g)
+		must(t, os.Remove(route))
+		for range 8 {
+			w.write(g, 100)
+			time.Sleep(4 * packEvery)
+			w.freeLog(g)
+		}
+		w.crash(0)
+		must(t, os.Symlink(w.dir, route))
+		time.Sleep(2 * watchEvery)
+		w.wantWhole()
+	})
+}
+
+// An election takes an index after the chain's last, and says nothing of the file.
+func TestAReserveJoinsAChainThatEndsBeforeAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		g := w.groups[0]
+		w.write(g, 100)
+		time.Sleep(2 * packEvery)
+		w.elect(g, 0)
+		time.Sleep(4 * packEvery)
+		end := w.outage()
+		w.write(g, 100)
+		time.Sleep(4 * packEvery)
+		w.freeLog(g)
+		w.crash(0)
+		end()
+		time.Sleep(2 * watchEvery)
+		w.wantWhole()
+	})
+}
+
+func TestAReserveHasOnlyWhatIsUnsaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		g, follower := w.groups[0], w.nodes[1].Saver
+		for range 60 {
+			w.write(g, 100)
+			if time.Sleep(time.Second); follower.reserve.Size() > 0 {
+				t.Fatal("a change is copied although its leader is in time")
+			}
+		}
+		end := w.outage()
+		w.write(g, 100)
+		if time.Sleep(4 * packEvery); follower.reserve.Size() == 0 {
+			t.Fatal("nothing is copied during an outage")
+		}
+		end()
+		if time.Sleep(3 * packEvery); follower.reserve.Size() > 0 {
+			t.Error("what is saved is still kept")
+		}
+	})
 }

@@ -9,7 +9,7 @@
 //  2. every acknowledged write is saved, counted in the lag, or inside a listed gap;
 //  3. a database that has not changed is not woken, and nothing is uploaded for it;
 //  4. while the store works, the replicas keep each change until it is saved ([commit.UntilReleased]);
-//  5. while it is away, followers keep what is unsaved on their disks, as far as there is room (reserve.go).
+//  5. what is late, or in the way of a full log, they copy to their disks, as far as there is room (reserve.go).
 package saver
 
 import (
@@ -73,8 +73,8 @@ type Source interface {
 	// Retain and Release are those of a host.Host.
 	Retain(commit.Retention)
 	Release(indexes map[uint64]uint64)
-	// AskLeaders calls [Saver.Releasable] at the nodes that may lead some groups, and passes each answer on.
-	AskLeaders(ctx context.Context, groups []uint64, answer func(map[uint64]uint64))
+	// AskLeaders calls [Saver.Answer] at the nodes that may lead some groups, and passes each answer on.
+	AskLeaders(ctx context.Context, q Question, answer func(map[uint64]uint64))
 	// AskForKey calls [Saver.SealedKey] at other nodes, and passes on each that it gets.
 	AskForKey(ctx context.Context, answer func(sealed []byte))
 	Pin(ctx context.Context, group uint64) (Snapshot, commit.Position, error)

@@ -308,12 +308,12 @@ func (n *nodeSource) AskForKey(_ context.Context, answer func([]byte)) {
 
 func (n *nodeSource) Release(map[uint64]uint64) {}
 
-func (n *nodeSource) AskLeaders(_ context.Context, groups []uint64, answer func(map[uint64]uint64)) {
+func (n *nodeSource) AskLeaders(_ context.Context, q Question, answer func(map[uint64]uint64)) {
 	unlock := n.lock()
 	nodes := slices.Clone(n.nodes)
 	unlock()
 	for _, other := range nodes {
-		answer(other.Releasable(groups))
+		answer(other.Answer(q))
 	}
 }
 

@@ -80,10 +80,10 @@ func (s *source) Release(indexes map[uint64]uint64) { s.o.Host.Release(indexes) 
 // retained lists groups whose changes a node keeps for an archive.
 type retained struct {
 	Archive string
-	Groups  []uint64
+	saver.Question
 }
 
-func (s *source) AskLeaders(ctx context.Context, groups []uint64, answer func(map[uint64]uint64)) {
+func (s *source) AskLeaders(ctx context.Context, q saver.Question, answer func(map[uint64]uint64)) {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	s.mu.Lock()
@@ -96,7 +96,7 @@ func (s *source) AskLeaders(ctx context.Context, groups []uint64, answer func(ma
 			continue
 		}
 		wg.Go(func() {
-			if indexes, err := callRelease.Call(ctx, s.Peers, node, retained{s.archive, groups}); err == nil {
+			if indexes, err := callRelease.Call(ctx, s.Peers, node, retained{s.archive, q}); err == nil {
 				answer(indexes)
 			}
 		})
@@ -108,7 +108,7 @@ type peer struct{ *Backup }
 
 func (b peer) releasableHere(_ context.Context, r retained) (map[uint64]uint64, error) {
 	if s := b.saving.Load(); s != nil && s.archive == r.Archive {
-		return s.Releasable(r.Groups), nil
+		return s.Answer(r.Question), nil
 	}
 	return nil, nil
 }

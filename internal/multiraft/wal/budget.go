@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 )
@@ -94,7 +93,7 @@ type budget struct {
 	// was last kept for it.
 	lagSeenAt time.Duration
 	kept      int64
-	retention commit.Retention
+	consumer
 }
 
 // Capacity returns how many bytes of entries the log may hold.
@@ -316,6 +315,7 @@ func (w *Writer) reclaim() {
 	}
 	w.log.Hold(w.toHold())
 	chore := w.log.Maintain(w.toKeep())
+	w.watchHold()
 	if w.budget.capacity = w.log.Capacity(); chore == nil {
 		return
 	}
