@@ -23,8 +23,9 @@ const (
 	Reason = "reason"
 	// Forked begins the reason of a copy against which nothing that its group commits is proof.
 	Forked = "its history may differ from its database's"
-	// Unsaved is the reason of a copy that only the backup or an operator purges.
-	Unsaved = "the database is deleted, and the backup may lack its last writes"
+	// Unsaved is the reason of a copy that only the backup or an operator purges. Release 0.1.0 takes it for
+	// Forked, and so keeps it too.
+	Unsaved = Forked + " backup, which may lack the last writes before its deletion"
 	// nameSuffix is that of an empty file that names a copy whose data is staged, or all in the log.
 	nameSuffix = ".db-name"
 	// survivorMark is an empty file in the copy of a replica that a rescue made its whole group.
@@ -67,7 +68,7 @@ func (c *Copy) KnownTo(config *membership.Config) bool {
 func (c *Copy) Forked() bool { return IsForked(c.Reason) }
 
 // IsForked is [Copy.Forked] for a reason.
-func IsForked(reason string) bool { return strings.HasPrefix(reason, Forked) }
+func IsForked(reason string) bool { return strings.HasPrefix(reason, Forked) && reason != Unsaved }
 
 // ReadReason returns when and why the copies in a set's directory were set aside, if that is recorded.
 func ReadReason(fsys disk.FS, dir string) (since time.Time, reason string, _ error) {
