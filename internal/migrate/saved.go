@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -87,53 +88,82 @@ func (m *Migrator) readSaved(ctx context.Context) (saved savedCatalog, _ error) 
 	return saved, nil
 }
 
-// toInstall returns a saved catalog, less the migrations that an earlier try has installed. It refuses if
-// the cluster has others of its own in their place.
-func (m *Migrator) toInstall(ctx context.Context, text json.RawMessage) (saved savedCatalog, begun bool, _ error) {
+// toInstall returns a saved catalog, and the migrations that the cluster has already, as from an earlier try. It refuses
+// if those are not the first of the saved ones. A withdrawal is for good, so it takes those of some later catalogs too.
+func (m *Migrator) toInstall(ctx context.Context, text json.RawMessage, later []json.RawMessage) (
+	saved savedCatalog, own []savedMigration, _ error) {
 	if err := json.Unmarshal(text, &saved); err != nil {
-		return saved, false, fmt.Errorf("%w: the saved migrations cannot be read: %v", cluster.ErrRefused, err)
+		return saved, nil, fmt.Errorf("%w: the saved migrations cannot be read: %v", cluster.ErrRefused, err)
 	}
-	own, err := m.readSaved(ctx)
-	if err != nil {
-		return saved, false, err
-	}
-	shared := min(len(own.Migrations), len(saved.Migrations))
-	for i, has := range own.Migrations[:shared] {
-		if has.ID != saved.Migrations[i].ID && has.Name != saved.Migrations[i].Name {
-			return saved, false, fmt.Errorf("%w: this cluster has migration %q where the backup has %q; recover "+
-				"into a cluster with no migrations", cluster.ErrRefused, has.Name, saved.Migrations[i].Name)
+	ended := withdrawnIn(later)
+	for i, s := range saved.Migrations {
+		if ended[s.Name] {
+			saved.Migrations[i].Stage = withdrawn
 		}
 	}
-	begun = shared > 0 && own.Migrations[0].ID == saved.Migrations[0].ID
-	saved.Migrations = saved.Migrations[shared:]
-	return saved, begun, nil
+	has, err := m.readSaved(ctx)
+	if err != nil {
+		return saved, nil, err
+	}
+	c, err := m.store.read(ctx)
+	if err != nil {
+		return saved, nil, err
+	}
+	own = has.Migrations[:min(len(has.Migrations), len(saved.Migrations))]
+	for i, s := range saved.Migrations[:len(own)] {
+		other := fmt.Sprintf("%q", s.Name)
+		if j := c.index(s.Name); own[i].Name == s.Name {
+			if other = "a correction of it"; j < 0 || s.Stage == withdrawn || c.history[j].is(stored(s.Name, s.SQL).checksum) {
+				continue
+			}
+		}
+		return saved, nil, fmt.Errorf("%w: this cluster has migration %q where the backup has %s; recover "+
+			"into a cluster with no migrations", cluster.ErrRefused, own[i].Name, other)
+	}
+	return saved, own, nil
 }
 
-// InstallHolds adds the holds that Save has returned, unless its migrations have been installed already.
-func (m *Migrator) InstallHolds(ctx context.Context, text json.RawMessage) error {
-	saved, begun, err := m.toInstall(ctx, text)
-	if err != nil || begun || len(saved.Held) == 0 {
+// InstallRestrictions comes before any database is recovered. It adds the holds that Save has returned, and withdraws
+// what the cluster has of the migrations that this or a later result has withdrawn. It may be repeated.
+func (m *Migrator) InstallRestrictions(ctx context.Context, text json.RawMessage, later ...json.RawMessage) error {
+	saved, own, err := m.toInstall(ctx, text, later)
+	for i, has := range own {
+		if err == nil && has.Stage != withdrawn && saved.Migrations[i].Stage == withdrawn {
+			err = m.Withdraw(ctx, has.Name)
+		}
+	}
+	if err != nil || len(saved.Held) == 0 {
 		return err
 	}
-	names, _ := json.Marshal(saved.Held)
-	if _, err := m.store.write(ctx, hrana.SQL(`INSERT OR IGNORE INTO holds SELECT value FROM json_each(?)`, string(names))); err != nil {
+	exists, entries := map[string]bool{}, m.cluster.Directory().GetMany(ctx, saved.Held)
+	for _, name := range saved.Held {
+		exists[name] = entries[name].State == directory.Live
+	}
+	names, _ := json.Marshal(exists)
+	// A database that has been recovered and then released here stays so.
+	if _, err := m.store.write(ctx, hrana.SQL(`INSERT OR IGNORE INTO holds SELECT key FROM json_each(?)
+		WHERE NOT value OR key NOT IN (SELECT name FROM hold_versions)`, string(names))); err != nil {
 		return err
 	}
-	return m.store.updateCopies(ctx, "")
+	if err = m.store.updateCopies(ctx, ""); len(own) > 0 {
+		outlastReadings()
+	}
+	return err
 }
 
-// InstallMigrations adds the migrations that Save has returned, each at its stage. A withdrawal is for good,
-// so it takes those of some later results of Save too. It may be repeated.
+// InstallMigrations adds the migrations that Save has returned, each at its stage. It takes the same later results as
+// InstallRestrictions, and may be repeated.
 func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage, later ...json.RawMessage) error {
-	saved, _, err := m.toInstall(ctx, text)
+	saved, own, err := m.toInstall(ctx, text, later)
+	for i, has := range own {
+		if err == nil && (has.Stage == onTrial || has.Stage == paused) && saved.Migrations[i].Stage == released {
+			err = m.store.restage(ctx, has.ID, has.Stage, released)
+		}
+	}
 	if err != nil || len(saved.Migrations) == 0 {
 		return err
 	}
-	ended := withdrawnIn(later)
-	for _, s := range saved.Migrations {
-		if ended[s.Name] {
-			s.Stage = withdrawn
-		}
+	for _, s := range saved.Migrations[len(own):] {
 		const id = `(SELECT id FROM migrations WHERE name = ?1)`
 		_, err := m.store.write(ctx,
 			hrana.SQL(`INSERT OR IGNORE INTO migrations (id, name, stage, sql)
@@ -163,7 +193,7 @@ func withdrawnIn(catalogs []json.RawMessage) map[string]bool {
 
 // Pending returns the released migrations that a file, which has been a database, would get under a name.
 func (m *Migrator) Pending(ctx context.Context, name string, f *disk.Temp) (pending []string, _ error) {
-	c, err := m.store.read(ctx)
+	c, err := m.readingNow(ctx, name)
 	if err != nil || c.holds(name) || len(c.released()) == 0 {
 		return nil, err
 	}
@@ -181,4 +211,13 @@ func (m *Migrator) Pending(ctx context.Context, name string, f *disk.Temp) (pend
 		}
 	}
 	return pending, systemsql.Harmless(err)
+}
+
+// readingNow asks the root, which has a withdrawal first, and does without it as a creation would.
+func (m *Migrator) readingNow(ctx context.Context, name string) (*catalog, error) {
+	c, err := within(ctx, m.store.read)
+	if err != nil {
+		c, err = m.readingForNew(ctx, name)
+	}
+	return c, systemsql.Harmless(err)
 }

@@ -162,7 +162,7 @@ func (b *Backup) Recover(ctx context.Context, from, atText string) (*Recovery, e
 	return r.progress(), nil
 }
 
-// prepare installs what must be in force before any database is: holds and revocations.
+// prepare installs what must be in force before any database is: holds, withdrawals and revocations.
 func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	lists, err := r.from.Lists(ctx, r.at.Time)
 	if errors.Is(err, backup.ErrDamaged) {
@@ -177,11 +177,6 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	if err := r.Amend(ctx, r.recordMoment); err != nil {
 		return nil, err
 	}
-	if r.parts = rootParts(lists); r.parts == nil {
-		r.note("the list of migrations and holds is lost; hold and migrate again")
-	} else if err := r.o.Migrations.InstallHolds(ctx, r.parts[migrationsPart]); err != nil {
-		return nil, err
-	}
 	latest := lists
 	if !r.at.Latest() {
 		if latest, err = r.from.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
@@ -194,6 +189,11 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 		if s.own {
 			r.later = append(r.later, rootParts(s.lists)[migrationsPart])
 		}
+	}
+	if r.parts = rootParts(lists); r.parts == nil {
+		r.note("the list of migrations and holds is lost; hold and migrate again")
+	} else if err == nil {
+		err = r.o.Migrations.InstallRestrictions(ctx, r.parts[migrationsPart], r.later...)
 	}
 	return lists, err
 }

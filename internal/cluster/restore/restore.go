@@ -82,7 +82,7 @@ type Host interface {
 type Migrations interface {
 	// Save returns the migrations and holds, for the methods that install them.
 	Save(ctx context.Context) (json.RawMessage, error)
-	InstallHolds(ctx context.Context, saved json.RawMessage) error
+	InstallRestrictions(ctx context.Context, saved json.RawMessage, later ...json.RawMessage) error
 	InstallMigrations(ctx context.Context, saved json.RawMessage, later ...json.RawMessage) error
 	// Pending returns the migrations that a file would get under a name.
 	Pending(ctx context.Context, name string, f *disk.Temp) ([]string, error)
