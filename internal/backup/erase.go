@@ -104,3 +104,8 @@ func (a Catalog) sweepErased(ctx context.Context, z Horizon) error {
 	}
 	return err
 }
+
+// DropUnfinishedPacks is for a node that is not uploading any. No erasure could tell whose changes they have.
+func (s *Spool) DropUnfinishedPacks(ctx context.Context, node string) error {
+	return s.archive.store.DropUnfinished(ctx, "packs/"+node+"/")
+}

@@ -185,6 +185,9 @@ func (a *Archive) sweepLists(ctx context.Context, z Horizon) error {
 func (a Catalog) deleteGroup(ctx context.Context, e End, then ...string) error {
 	prefix := tenantPrefix(e.name, e.Group)
 	items, err := a.store.List(ctx, prefix)
+	if err == nil {
+		err = a.store.DropUnfinished(ctx, prefix)
+	}
 	if err != nil {
 		return err
 	}

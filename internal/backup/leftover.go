@@ -114,6 +114,9 @@ func (s *Spool) SendLeftovers(ctx context.Context) error {
 		return err
 	}
 	listed, err := s.archive.ListPacks(ctx, s.node)
+	if err == nil {
+		err = s.DropUnfinishedPacks(ctx, s.node)
+	}
 	if err != nil {
 		return err
 	}

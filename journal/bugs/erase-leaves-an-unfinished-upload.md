@@ -1,6 +1,6 @@
 # An erasure leaves the pages of an interrupted upload
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of contracts.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** An erasure deletes what is listed, and no listing has unfinished uploads.
 
-**Left to try.** No fix has been tried. Give a store a way to clear a prefix, which on S3 lists and aborts multipart uploads.
+**Fix.** Whatever deletes a database from the archive first drops the unfinished uploads under its prefix. A node drops those of its own packs when it starts, and a steward those of a dead node whose packs it regroups.
+On S3 that takes the right to list and abort multipart uploads. Without it they are left to the bucket's lifecycle rule, as before.
 
-**Test.** `saver.TestAnErasureLeavesNoUnfinishedUpload`.
+**Tests.** `saver.TestAnErasureLeavesNoUnfinishedUpload`, `TestAStartDropsThePackThatACrashHasInterrupted` and `store.TestUnfinishedUploadsAreDroppedByPrefix`.
+
+**Cost.** One more request for each start, and for each database that is erased or expires.

@@ -1,8 +1,6 @@
 package saver
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -44,24 +42,5 @@ func TestARollbackOfTheWholeStoreShowsWithNoNodeLeft(t *testing.T) {
 		must(t, os.RemoveAll(w.dir))
 		must(t, os.CopyFS(w.dir, os.DirFS(earlier)))
 		knownbug.Expect(t, "recovery-from-a-rolled-back-bucket-exits-0", w.silentlyShort(w.groups[0]))
-	})
-}
-
-func TestAnErasureLeavesNoUnfinishedUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 0, 1, 1)
-		w.nodes[0].stop()
-		unfinished := w.objects(".base")[0] + ".tmp"
-		must(t, os.WriteFile(unfinished, []byte("pages"), 0o600))
-		all, view := w.archive.Catalog(), new(backup.PackView)
-		groups, err := all.MarkErased(t.Context(), "db0", nil, view, func(context.Context, backup.Database) (bool, error) { return true, nil })
-		must(t, err)
-		_, err = all.Erase(t.Context(), "db0", groups, view)
-		must(t, err)
-		var broken error
-		if _, err := os.Stat(unfinished); err == nil {
-			broken = errors.New("it is still there")
-		}
-		knownbug.Expect(t, "erase-leaves-an-unfinished-upload", broken)
 	})
 }

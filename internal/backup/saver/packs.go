@@ -397,7 +397,9 @@ func (s *tidier) regroupAbandoned(ctx context.Context, view *backup.PackView, er
 	}
 	err := s.spool.Regroup(ctx, adopted)
 	if err == nil && len(adopted) > 0 {
-		s.tidyNow.ring() // there may be more
+		if s.tidyNow.ring(); adopted[0].Node != s.o.Node { // there may be more
+			err = s.spool.DropUnfinishedPacks(ctx, adopted[0].Node)
+		}
 	}
 	return err
 }

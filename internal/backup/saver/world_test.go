@@ -86,6 +86,7 @@ func must(t *testing.T, err error) {
 // newWorld must run in a bubble of package synctest.
 func newWorld(t *testing.T, seed uint64, nodes, groups int) *world {
 	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), spare: 1 << 40, keep: 30 * day}
+	t.Cleanup(synctest.Wait) // a job may still be writing when its saver has stopped
 	bucket, err := store.Parse("file://" + w.dir)
 	must(t, err)
 	w.archive, err = backup.Create(t.Context(), bucket, nil)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -35,8 +36,8 @@ func (d directory) Put(ctx context.Context, key string, r io.Reader) error {
 	if err == nil {
 		err = fsys.MkdirAll(path.Dir(key))
 	}
-	if err == nil {
-		err = disk.Publish(fsys, key, key+unfinished, func(f disk.File) error {
+	if err == nil { // two nodes may write the same object at once, each with other bytes
+		err = disk.Publish(fsys, key, path.Join(path.Dir(key), rand.Text()+unfinished), func(f disk.File) error {
 			_, err := io.Copy(io.NewOffsetWriter(f, 0), interruptible{ctx, r})
 			return err
 		})
@@ -55,10 +56,7 @@ func (d directory) Get(ctx context.Context, key string, offset, length int64) (i
 	if length == Rest {
 		length = math.MaxInt64
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{interruptible{ctx, io.NewSectionReader(f, offset, length)}, f}, nil
+	return readCloser{interruptible{ctx, io.NewSectionReader(f, offset, length)}, f}, nil
 }
 
 func (d directory) List(_ context.Context, prefix string) (items []Item, _ error) {
@@ -93,6 +91,19 @@ func (d directory) Delete(_ context.Context, key string) error {
 	return nil
 }
 
+func (d directory) DropUnfinished(ctx context.Context, prefix string) error {
+	entries, err := os.ReadDir(d.path(prefix))
+	if err = d.explain(err); errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	for _, e := range entries {
+		if err == nil && strings.HasSuffix(e.Name(), unfinished) {
+			err = d.Delete(ctx, prefix+e.Name())
+		}
+	}
+	return err
+}
+
 // explain gives an error of the file system its meaning for a store.
 func (d directory) explain(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
@@ -101,7 +112,7 @@ func (d directory) explain(err error) error {
 		}
 		return fmt.Errorf("%w: %v", ErrNotFound, err)
 	}
-	for _, refusal := range []error{fs.ErrPermission, syscall.ENOSPC, syscall.EROFS, syscall.ENOTDIR} {
+	for _, refusal := range []error{fs.ErrPermission, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.ENOTDIR} {
 		if errors.Is(err, refusal) {
 			return fmt.Errorf("%w: %v", ErrRefused, err)
 		}

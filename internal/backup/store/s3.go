@@ -156,11 +156,21 @@ func (s *s3) Get(ctx context.Context, key string, offset, length int64) (io.Read
 	} else if offset > 0 {
 		o.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
+	body, _, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return http.NoBody, nil // as a file reads past its end
 	}
-	return body, explainS3(err)
+	if err != nil || header.Get("Content-Range") != "" {
+		return body, explainS3(err)
+	}
+	// HTTP lets a server or proxy ignore a range.
+	if _, err := io.CopyN(io.Discard, body, offset); err != nil && err != io.EOF {
+		body.Close()
+		return nil, err
+	} else if length == Rest {
+		return body, nil
+	}
+	return readCloser{io.LimitReader(body, length), body}, nil
 }
 
 func (s *s3) List(ctx context.Context, prefix string) (items []Item, _ error) {
@@ -182,6 +192,21 @@ func (s *s3) Delete(ctx context.Context, key string) error {
 		return nil
 	}
 	return err
+}
+
+// DropUnfinished leaves them to the bucket's lifecycle rule if the credentials or the service do not allow it.
+func (s *s3) DropUnfinished(ctx context.Context, prefix string) (err error) {
+	page := minio.ListMultipartUploadsResult{IsTruncated: true}
+	for page.IsTruncated && err == nil {
+		page, err = s.client.ListMultipartUploads(ctx, s.bucket, s.prefix+prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
+		for _, u := range page.Uploads {
+			err = cmp.Or(err, s.client.AbortMultipartUpload(ctx, s.bucket, u.Key, u.UploadID))
+		}
+	}
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented || errors.Is(explainS3(err), ErrRefused) {
+		return nil
+	}
+	return explainS3(err)
 }
 
 // onlyS3Denies fails a 404 that has no S3 error in it, as from a gateway that has no route for a moment.
@@ -210,7 +235,8 @@ func explainS3(err error) error {
 		return err
 	case answer.Code == minio.NoSuchKey:
 		return fmt.Errorf("%w: %s", ErrNotFound, answer.Key)
-	case status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
+	case status == http.StatusOK, // the completion of an upload can fail after its answer has begun
+		status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
 		answer.Code == "RequestTimeout", status >= 500 && status != http.StatusInsufficientStorage:
 		return fmt.Errorf("%s: %w", answer.Code, err)
 	}

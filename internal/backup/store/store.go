@@ -35,6 +35,9 @@ type Store interface {
 	List(ctx context.Context, prefix string) ([]Item, error)
 	// Delete removes an object. A missing one is no error.
 	Delete(ctx context.Context, key string) error
+	// DropUnfinished removes what interrupted uploads have left directly under a prefix, which no listing shows.
+	// An upload that is under way may fail for it.
+	DropUnfinished(ctx context.Context, prefix string) error
 }
 
 // Rest is the length that reads to an object's end.
@@ -120,4 +123,9 @@ func (l Location) Open() (Store, error) {
 		return directory(dir), nil
 	}
 	return openS3(&l.url)
+}
+
+type readCloser struct {
+	io.Reader
+	io.Closer
 }

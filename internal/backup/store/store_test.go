@@ -19,6 +19,8 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 )
 
@@ -196,5 +198,57 @@ func TestOnlyTheStoresOwn404SaysThatAnObjectIsMissing(t *testing.T) {
 		if err := s.Delete(t.Context(), "a"); (err == nil) != missing {
 			t.Errorf("a deletion that is answered %q: %v", body, err)
 		}
+	}
+}
+
+func TestUnfinishedUploadsAreDroppedByPrefix(t *testing.T) {
+	s, ctx := open(t, storetest.Start(t).URL).(*s3), t.Context()
+	for _, key := range []string{"a/erased", "a/too", "b/kept"} {
+		if _, err := s.client.NewMultipartUpload(ctx, s.bucket, s.prefix+key, minio.PutObjectOptions{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s.DropUnfinished(ctx, "a/"); err != nil {
+		t.Fatal(err)
+	}
+	left, err := s.client.ListMultipartUploads(ctx, s.bucket, "", "", "", "", 10)
+	if err != nil || len(left.Uploads) != 1 || left.Uploads[0].Key != s.prefix+"b/kept" {
+		t.Errorf("left %+v: %v", left.Uploads, err)
+	}
+}
+
+func TestARangeIsRightThoughTheServerIgnoresIt(t *testing.T) {
+	storetest.Start(t) // for its credentials
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		io.WriteString(w, "0123456789")
+	}))
+	defer server.Close()
+	s := open(t, "s3://books?region=us-east-1&endpoint="+server.URL)
+	for want, r := range map[string][2]int64{"01": {0, 2}, "345": {3, 3}, "89": {8, Rest}, "": {12, 5}} {
+		if got, err := get(t, s, "a", r[0], r[1]); err != nil || string(got) != want {
+			t.Errorf("range %v is %q: %v", r, got, err)
+		}
+	}
+}
+
+func TestAnErrorInsideA200IsNoRefusal(t *testing.T) {
+	if err := explainS3(minio.ErrorResponse{StatusCode: http.StatusOK, Code: "InternalError"}); err == nil || errors.Is(err, ErrRefused) {
+		t.Error(err)
+	}
+}
+
+func TestTwoWritersOfOneFileDoNotMixTheirBytes(t *testing.T) {
+	s := open(t, "file://"+t.TempDir())
+	r, slow := io.Pipe()
+	ended := make(chan error)
+	go func() { ended <- s.Put(t.Context(), "a/b", r) }()
+	io.WriteString(slow, "slow")
+	err := s.Put(t.Context(), "a/b", strings.NewReader("quick"))
+	io.WriteString(slow, "ly")
+	slow.Close()
+	err = errors.Join(err, <-ended)
+	if got, _ := get(t, s, "a/b", 0, Rest); err != nil || string(got) != "slowly" {
+		t.Errorf("it has %q: %v", got, err)
 	}
 }
