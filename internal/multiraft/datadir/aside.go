@@ -25,7 +25,7 @@ const (
 	Forked = "its history may differ from its database's"
 	// Unsaved is the reason of a copy that only the backup or an operator purges. Release 0.1.0 takes it for
 	// Forked, and so keeps it too.
-	Unsaved = Forked + " backup, which may lack the last writes before its deletion"
+	Unsaved = Forked + " backup: the database is deleted, and that may lack its last writes"
 	// nameSuffix is that of an empty file that names a copy whose data is staged, or all in the log.
 	nameSuffix = ".db-name"
 	// survivorMark is an empty file in the copy of a replica that a rescue made its whole group.
