@@ -243,3 +243,13 @@ func readSections(ctx context.Context, a *Archive, p *Pack) (err error) {
 	p.Damage = damage
 	return nil
 }
+
+// LastStored returns when the store took the newest pack, by its own clock.
+func (v *PackView) LastStored() (last time.Time) {
+	for _, p := range v.Packs {
+		if p.stored.After(last) {
+			last = p.stored
+		}
+	}
+	return last
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
@@ -38,8 +40,11 @@ func (a Catalog) Later(ctx context.Context, secret *auth.Secret, except string) 
 	return later, nil
 }
 
-// SameCluster reports whether two archives have lists of the same group.
-func (a Catalog) SameCluster(ctx context.Context, other *Archive) (bool, error) {
+// Continues reports whether the archive has lists of the same group as another, and is not marked as parted.
+func (a Catalog) Continues(ctx context.Context, other *Archive) (bool, error) {
+	if marks, err := a.store.List(ctx, parted); err != nil || len(marks) > 0 {
+		return false, err
+	}
 	own, err := a.subgroups(ctx, "lists/")
 	if err != nil {
 		return false, err
@@ -48,13 +53,28 @@ func (a Catalog) SameCluster(ctx context.Context, other *Archive) (bool, error) 
 	return slices.ContainsFunc(own, func(group uint64) bool { return slices.Contains(others, group) }), err
 }
 
-const outdated = "outdated/"
+const (
+	outdated, parted = "outdated/", "parted/"
+	// byParted begins the name of a mark in outdated whose cluster had left in conflict.
+	byParted = "parted-"
+)
 
-// Outdate records that the archive's cluster has taken access away since it stopped saving there.
-func (a Catalog) Outdate(ctx context.Context) error { return a.putJSON(ctx, outdated+random(4), "") }
+// MarkParted records that the archive's cluster has left another in conflict, as a clone or after a rollback.
+func (a Catalog) MarkParted(ctx context.Context) error { return a.putJSON(ctx, parted+random(4), "") }
 
-// Outdated reports whether that has been recorded.
-func (a Catalog) Outdated(ctx context.Context) (bool, error) {
+// Outdate records that a cluster has taken access away since it stopped saving to the archive.
+func (a Catalog) Outdate(ctx context.Context, inConflict bool) error {
+	if inConflict {
+		return a.putJSON(ctx, outdated+byParted+random(4), "")
+	}
+	return a.putJSON(ctx, outdated+random(4), "")
+}
+
+// Outdated reports whether that has been recorded. A cluster that left in conflict has no say if another went on saving
+// after it had spoken, given when that last was.
+func (a Catalog) Outdated(ctx context.Context, lastSaved time.Time) (bool, error) {
 	items, err := a.store.List(ctx, outdated)
-	return len(items) > 0, err
+	return slices.ContainsFunc(items, func(mark store.Item) bool {
+		return !strings.HasPrefix(mark.Name, byParted) || !lastSaved.After(mark.Stored)
+	}), err
 }

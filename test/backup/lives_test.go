@@ -142,10 +142,14 @@ func TestAnUndeleteKeepsASuspension(t *testing.T) {
 
 // holdUploads keeps those whose key has a text from the bucket until release is called. begun is closed by the first.
 func (s *site) holdUploads(text string) (begun <-chan struct{}, release func()) {
+	return s.holdRequests(s.bucket.OnPut, text)
+}
+
+func (s *site) holdRequests(on func(func(key string)), text string) (begun <-chan struct{}, release func()) {
 	first, released := make(chan struct{}), make(chan struct{})
 	begin, release := sync.OnceFunc(func() { close(first) }), sync.OnceFunc(func() { close(released) })
 	s.t.Cleanup(release)
-	s.bucket.OnPut(func(key string) {
+	on(func(key string) {
 		if strings.Contains(key, text) {
 			begin()
 			<-released

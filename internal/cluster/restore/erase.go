@@ -16,7 +16,7 @@ import (
 // Erase deletes a database, unless it has been, and removes all databases of its name from the archive. It returns how
 // many packs and uploads still have some of it, which go by themselves. It is to be repeated until that is none.
 func (b *Backup) Erase(ctx context.Context, db tenants.Ref) (left int, _ error) {
-	a, err := b.open(ctx)
+	a, err := b.openToChange(ctx)
 	if err != nil {
 		return 0, err
 	}

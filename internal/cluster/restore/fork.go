@@ -28,6 +28,8 @@ type Copy struct {
 	Migrate bool `json:"migrate"`
 	// SourceID is the [tenants.Ref.ID] of the name whose state is asked for. It travels in the request's query.
 	SourceID uint64 `json:"-"`
+	// freeID is the one that Name had when the request began. A copy that is held up revives no name that was deleted since.
+	freeID uint64
 }
 
 // Restored says which state a new database has. A fork of the present has no bookmark.
@@ -52,7 +54,7 @@ func unreadable(err error) error {
 func taken(e directory.Entry) bool { return e.State == directory.Live }
 
 // check refuses at once what would be refused after a long download.
-func (b *Backup) check(ctx context.Context, c Copy) (backup.At, error) {
+func (b *Backup) check(ctx context.Context, c *Copy) (backup.At, error) {
 	at, err := parseAt(c.At)
 	if err != nil {
 		return at, err
@@ -63,7 +65,11 @@ func (b *Backup) check(ctx context.Context, c Copy) (backup.At, error) {
 	case !errors.Is(err, outcome.ErrNotFound):
 		return at, err
 	}
-	return at, nil
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	e, err := b.Directory().Identify(ctx, c.Name)
+	c.freeID = e.ID()
+	return at, err
 }
 
 func parseAt(text string) (backup.At, error) {
@@ -79,7 +85,7 @@ func parseAt(text string) (backup.At, error) {
 
 // Fork makes a new database, with the limits of another and its own tokens. One of the present needs no backup.
 func (b *Backup) Fork(ctx context.Context, source string, c Copy) (Restored, error) {
-	at, err := b.check(ctx, c)
+	at, err := b.check(ctx, &c)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -91,7 +97,7 @@ func (b *Backup) Fork(ctx context.Context, source string, c Copy) (Restored, err
 
 // undelete is Fork from the last database to have had the name, which must be free.
 func (b *Backup) undelete(ctx context.Context, c Copy) (Restored, error) {
-	at, err := b.check(ctx, c)
+	at, err := b.check(ctx, &c)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -140,7 +146,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		settings.Suspension, settings.SuspensionVersion = h.Settings.Suspension, h.Settings.SuspensionVersion
 		founded = func(ctx context.Context, group uint64) error {
 			err := b.checkID(ctx, tenants.Ref{Name: source, ID: c.SourceID}) // which the reservation now keeps
-			if err == nil {
+			if err == nil && b.View().Backup.Conflict == "" {
 				a.PutRevival(ctx, backup.Database{Name: c.Name, Group: group}, h.Group) // or else its past takes a bookmark
 			}
 			return err
@@ -282,7 +288,7 @@ func (b *Backup) createCopy(ctx context.Context, source string, c Copy, f *scrat
 	if err := f.migrate(ctx, b.o.Migrations, c, ""); err != nil {
 		return err
 	}
-	if err := b.create(ctx, c.Name, f, settings, founded); err != nil {
+	if err := b.create(ctx, tenants.Ref{Name: c.Name, ID: c.freeID}, f, settings, founded); err != nil {
 		return err
 	}
 	if err := b.o.Migrations.CatchUp(ctx, c.Name); err != nil {
@@ -292,7 +298,7 @@ func (b *Backup) createCopy(ctx context.Context, source string, c Copy, f *scrat
 	return nil
 }
 
-func (b *Backup) create(ctx context.Context, name string, f *scratch, settings multiraft.Settings,
+func (b *Backup) create(ctx context.Context, db tenants.Ref, f *scratch, settings multiraft.Settings,
 	founded func(context.Context, uint64) error) error {
 	size, err := f.Size()
 	if err != nil {
@@ -302,9 +308,9 @@ func (b *Backup) create(ctx context.Context, name string, f *scratch, settings m
 	if size > 0 {
 		file = io.NewSectionReader(f, 0, size)
 	}
-	return b.o.Tenants.CreateFrom(ctx, tenants.Ref{Name: name}, file, settings, func(ctx context.Context, group uint64) (err error) {
+	return b.o.Tenants.CreateFrom(ctx, db, file, settings, func(ctx context.Context, group uint64) (err error) {
 		if f.pastUnknown {
-			err = systemsql.Harmless(b.Directory().NotePastUnknown(ctx, name))
+			err = systemsql.Harmless(b.Directory().NotePastUnknown(ctx, db.Name))
 		}
 		if err == nil && founded != nil {
 			err = founded(ctx, group)

@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -331,7 +332,7 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 		}
 		result.Mark, from.Reached, from.Problem = new(l.Mark(reached)), reached.Index, result.Problem
 		f.pastUnknown = r.pastUnknown[name]
-		return r.create(ctx, name, f, settings, func(ctx context.Context, group uint64) error {
+		return r.create(ctx, tenants.Ref{Name: name}, f, settings, func(ctx context.Context, group uint64) error {
 			text, _ := json.Marshal(from) // it holds nothing that can fail
 			return r.Directory().RecordSource(ctx, name, group, string(text))
 		})

@@ -40,8 +40,8 @@ func (b *Backup) Start(ctx context.Context, url string, keep time.Duration) erro
 	if _, err := b.ReadRoot(ctx); err != nil {
 		return err
 	}
-	old := b.View().Backup
-	archive, fresh, err := b.archiveIn(ctx, bucket, old.Archive)
+	old, conflict := b.View().Backup, b.Status(ctx).State == saver.Conflict
+	archive, fresh, err := b.archiveIn(ctx, bucket, old.Archive, conflict)
 	if err != nil {
 		return refusal(err)
 	}
@@ -53,6 +53,9 @@ func (b *Backup) Start(ctx context.Context, url string, keep time.Duration) erro
 	}
 	if err = b.probeAll(ctx, next.Archive); err == nil {
 		err = b.set(ctx, old, next)
+	}
+	if err == nil && conflict {
+		archive.Catalog().MarkParted(ctx) // or else a recovery of the old one may end more tokens than it must
 	}
 	if fresh && err != nil && !errors.Is(err, outcome.ErrUnknown) {
 		cleaning, cancel := context.WithTimeout(context.WithoutCancel(ctx), env.Patience)
@@ -74,12 +77,12 @@ func refusal(err error) error {
 		outcome.ErrRefused, err)
 }
 
-func (b *Backup) archiveIn(ctx context.Context, bucket store.Location, current string) (
+func (b *Backup) archiveIn(ctx context.Context, bucket store.Location, current string, conflict bool) (
 	_ *backup.Archive, fresh bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*env.Patience)
 	defer cancel()
 	if at, err := store.Parse(current); err == nil {
-		if parent, _ := at.Split(); parent == bucket && b.Status(ctx).State != saver.Conflict {
+		if parent, _ := at.Split(); parent == bucket && !conflict {
 			if a, err := backup.Open(ctx, at, b.o.Secret); !errors.Is(err, backup.ErrKey) {
 				return a, false, err
 			}
@@ -154,7 +157,9 @@ func (b *Backup) set(ctx context.Context, old, next topology.Backup) error {
 			t.Backup.Keep = next.Keep
 		case old.Archive:
 			if old.Archive != "" && t.Allows(format.Third) {
-				t.Former = append(slices.Clip(t.Former), topology.Former{Archive: old.Archive, Until: time.Now().Add(old.Keep).Unix()})
+				t.Former = append(slices.Clip(t.Former), topology.Former{
+					Archive: old.Archive, Until: time.Now().Add(old.Keep).Unix(), Parted: t.Backup.Conflict != "",
+				})
 			}
 			t.Backup = next
 		default:
@@ -187,7 +192,7 @@ func (b *Backup) Drill(ctx context.Context) error {
 // Rekey seals the archive's key under the secret that this node signs with, and under no other. Every node
 // that can talk to this one accepts that secret.
 func (b *Backup) Rekey(ctx context.Context) error {
-	a, err := b.open(ctx)
+	a, err := b.openToChange(ctx)
 	if err != nil {
 		return err
 	}
@@ -206,6 +211,16 @@ func (b *Backup) tellAll(ctx context.Context, m rpc.Method[rpc.None, rpc.None]) 
 		}
 	}
 	return nil
+}
+
+// openToChange refuses an archive that may be another cluster's, such as the one that this is a clone of.
+func (b *Backup) openToChange(ctx context.Context) (*reader, error) {
+	a, err := b.open(ctx)
+	if err == nil && b.Status(ctx).State == saver.Conflict {
+		err = fmt.Errorf("%w: another cluster has written to the archive, so this one changes nothing there; "+
+			"`flotilla backup start` begins one of its own", outcome.ErrRefused)
+	}
+	return a, err
 }
 
 // open returns the cluster's own archive.

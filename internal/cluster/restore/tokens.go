@@ -33,7 +33,7 @@ type access struct {
 type sequel struct {
 	backup.Catalog
 	lists []*backup.List
-	// own says that the same cluster has written it. Another may be one that has recovered it.
+	// own says that the same cluster has written it. Another may have recovered it, or be its clone.
 	own bool
 	// outdated says that it has missed a revocation itself.
 	outdated bool
@@ -45,11 +45,11 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 	if err != nil {
 		return false, err
 	}
-	if r.outdated, err = r.from.Outdated(ctx); err != nil || len(later) == 0 {
-		return r.outdated, err
-	}
 	view, err := r.from.packs.View(ctx, r.listed)
 	if err != nil {
+		return false, err
+	}
+	if r.outdated, err = r.from.Outdated(ctx, view.LastStored()); err != nil {
 		return false, err
 	}
 	last, missed := r.from.Archive, r.outdated
@@ -58,8 +58,8 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 		if s.lists, err = a.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
 			return false, err
 		}
-		if s.own, err = s.SameCluster(ctx, last); err == nil {
-			s.outdated, err = s.Outdated(ctx)
+		if s.own, err = s.Continues(ctx, last); err == nil {
+			s.outdated, err = s.Outdated(ctx, time.Time{})
 		}
 		if err != nil {
 			return false, err
@@ -125,8 +125,13 @@ func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (mu
 		case len(lives) == 0:
 			ended = ended || s.own && s.lacks(l.Name)
 		case s.own:
-			l, ended, err = followLives(l, lives)
-			outdated = s.outdated
+			before := l.Settings
+			if l, ended, err = followLives(l, lives); l.Settings.NotBefore < before.NotBefore {
+				l.Settings.NotBefore = before.NotBefore // it was rolled back or cloned, and had not noticed
+			}
+			if outdated = s.outdated; l.Settings.SuspensionVersion < before.SuspensionVersion {
+				l.Settings.Suspension, l.Settings.SuspensionVersion = before.Suspension, before.SuspensionVersion
+			}
 		default: // epochs only rise. A deletion there may be no more than the end of a rehearsal.
 			ended = ended || lives[len(lives)-1].Settings.NotBefore > l.Settings.NotBefore
 		}
@@ -177,9 +182,9 @@ func (b *Backup) OutdateFormer(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, savePatience)
 	defer cancel()
 	return work.Parallel(b.View().Former, nodesAtOnce, func(_ int, former topology.Former) error {
-		if err := b.outdate(ctx, former.Archive); err != nil && time.Now().Unix() < former.Until {
+		if err := b.outdate(ctx, former); err != nil && time.Now().Unix() < former.Until {
 			return fmt.Errorf("the former archive %s cannot be told so, and a recovery from that one would undo it; "+
-				"the nodes try until %s", former.Archive, time.Unix(former.Until, 0).UTC().Format(time.DateOnly))
+				"each revocation tries again, until one succeeds or until %s", former.Archive, time.Unix(former.Until, 0).UTC().Format(time.DateOnly))
 		}
 		forgetting, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
@@ -191,8 +196,8 @@ func (b *Backup) OutdateFormer(ctx context.Context) error {
 	})
 }
 
-func (b *Backup) outdate(ctx context.Context, archive string) error {
-	at, err := store.Parse(archive)
+func (b *Backup) outdate(ctx context.Context, former topology.Former) error {
+	at, err := store.Parse(former.Archive)
 	if err != nil {
 		return err
 	}
@@ -202,5 +207,5 @@ func (b *Backup) outdate(ctx context.Context, archive string) error {
 	} else if err != nil {
 		return err
 	}
-	return a.Catalog().Outdate(ctx)
+	return a.Catalog().Outdate(ctx, former.Parted)
 }

@@ -24,4 +24,6 @@ type Former struct {
 	Archive string `json:"archive"`
 	// Until is when its history is past keeping, in Unix seconds. From then on one attempt is enough.
 	Until int64 `json:"until"`
+	// Parted says that it was left in conflict, so another cluster may go on in it.
+	Parted bool `json:"parted,omitempty"`
 }

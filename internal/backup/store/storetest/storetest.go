@@ -55,8 +55,8 @@ type Bucket struct {
 	// Puts counts the uploads that have reached the server.
 	Puts atomic.Int64
 
-	fault atomic.Int32
-	onPut atomic.Pointer[func(key string)]
+	fault        atomic.Int32
+	onPut, onGet atomic.Pointer[func(key string)]
 }
 
 // Start returns an empty bucket. The server comes from scripts/install-deps.sh.
@@ -108,6 +108,9 @@ func (b *Bucket) Set(f Fault) { b.fault.Store(int32(f)) }
 // OnPut has each upload wait for a function.
 func (b *Bucket) OnPut(wait func(key string)) { b.onPut.Store(&wait) }
 
+// OnGet is OnPut for downloads.
+func (b *Bucket) OnGet(wait func(key string)) { b.onGet.Store(&wait) }
+
 func (b *Bucket) misbehave(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for Fault(b.fault.Load()) == Hung {
@@ -126,6 +129,8 @@ func (b *Bucket) misbehave(next http.Handler) http.Handler {
 				(*wait)(r.URL.Path)
 			}
 			b.Puts.Add(1)
+		case b.onGet.Load() != nil && r.Method == http.MethodGet:
+			(*b.onGet.Load())(r.URL.Path)
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -1,0 +1,136 @@
+package backup
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+)
+
+// snapshot returns a function that puts a cluster of one node back as it is now. So one node can play a cluster and its
+// clone in turn.
+func (s *site) snapshot() (back func()) {
+	n := s.Nodes[0]
+	n.Stop()
+	copied := n.Copy()
+	n.Start()
+	s.WaitReady()
+	return func() {
+		n.Stop()
+		n.Restore(copied)
+		n.Start()
+		s.Eventually("it is confirmed", func() error {
+			if code, out := s.try("node confirm n1 --accept-data-loss"); code != 0 {
+				return errors.New(out)
+			}
+			return nil
+		})
+		s.WaitReady()
+	}
+}
+
+func TestACloneChangesNothingInItsOriginalsArchive(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	leaked := s.token("acme")
+	s.start()
+	clone := s.snapshot()
+	for range 10 {
+		s.exec("acme", insert)
+	}
+	s.want(0, "", "db revoke acme")
+	good, first := s.token("acme"), s.awaitSaved().Archive
+	original := s.snapshot()
+
+	clone()
+	s.awaitState("conflict")
+	s.want(1, "another cluster has written", "db erase acme --yes")
+	s.want(1, "another cluster has written", "backup rekey")
+	s.start()
+	spare := s.sibling()
+	spare.want(0, "Recovered 1 of 1", "backup recover --from", first)
+	spare.wantAccess("acme", leaked, false)
+	spare.wantAccess("acme", good, true)
+
+	s.want(0, "", "db revoke acme")
+	staging := s.token("acme")
+	spare = spare.destroy()
+	spare.want(3, "needs new tokens", "backup recover --from", first) // it may have been rolled back
+	time.Sleep(time.Second)                                           // the store tells whole seconds
+	original()
+	s.exec("acme", insert)
+	s.bookmark("acme")
+	spare = spare.destroy()
+	spare.want(0, "Recovered 1 of 1", "backup recover --from", first)
+	spare.wantAccess("acme", staging, false)
+	spare.wantAccess("acme", good, true)
+}
+
+func TestARollbackThatNobodyNoticedRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme", "suspended")
+	leaked := s.token("acme")
+	back := s.snapshot()
+	s.start()
+	s.want(0, "", "db revoke acme")
+	s.want(0, "", "db suspend suspended")
+	good, first := s.token("acme"), s.awaitSaved().Archive
+	back()
+	s.start()
+	s = s.destroy()
+	s.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	s.wantAccess("acme", leaked, false)
+	s.wantAccess("acme", good, true)
+	if _, out := s.try("sql suspended --token", s.token("suspended"), "SELECT 1"); !strings.Contains(out, "has suspended") {
+		t.Errorf("the suspension is lifted: %s", out)
+	}
+}
+
+func TestAFormerArchiveIsNamedUntilItHasHeardOfARevocation(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	former, archive := s.bucket, s.awaitSaved().Archive
+	s.bucket = storetest.Start(t)
+	s.start()
+	former.Set(storetest.Full)
+	s.want(0, "the former archive "+archive, "db revoke acme")
+	for _, fault := range []storetest.Fault{storetest.None, storetest.Full} {
+		former.Set(fault)
+		if out := s.want(0, "", "db revoke acme"); strings.Contains(out, "former archive") {
+			t.Error(out)
+		}
+	}
+}
+
+func TestAForkThatIsHeldUpRevivesNoNameThatWasDeletedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	at, forked := s.bookmark("acme"), make(chan error)
+	begun, release := s.holdRequests(s.bucket.OnGet, ".base")
+	go func() {
+		forked <- s.node().Admin(http.MethodPost, "/v1/databases/acme/fork", map[string]string{"name": "copy", "at": at}, nil)
+	}()
+	<-begun
+	s.Eventually("it is fetching", func() error {
+		var list struct{ Restores []struct{} }
+		if err := s.node().Admin(http.MethodGet, "/v1/backup/restores", nil, &list); err != nil || len(list.Restores) > 0 {
+			return err
+		}
+		return errors.New("nothing is")
+	})
+	s.create("copy")
+	s.must(s.node().Delete("copy"))
+	if release(); <-forked == nil {
+		t.Error("the fork has succeeded")
+	}
+	s.wantNone("copy")
+}
