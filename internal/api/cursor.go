@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
@@ -45,7 +46,7 @@ func (s *Server) fetchSpooled(ctx context.Context, rows hrana.Spooled) (file io.
 // streamCursor sends a response that has spooled rows, for as long as the client keeps reading. Only its last line goes
 // through last, which takes any write for the end of the response.
 func (s *Server) streamCursor(w, last http.ResponseWriter, r *http.Request, grant admission.Grant, body []byte) {
-	entries := admission.ReadEntries(r.Context(), body, s.fetchSpooled).While(s.controller.Standing(grant, nil))
+	entries := s.controller.ReadEntries(r.Context(), grant, body).While(s.controller.Standing(grant, nil))
 	defer entries.Close()
 	w.Header()["Content-Type"] = contentTypeJSON
 	// HTTP/1.0, in which nginx asks by default, has no chunks. Without a length any end would be taken for that of the
@@ -56,8 +57,10 @@ func (s *Server) streamCursor(w, last http.ResponseWriter, r *http.Request, gran
 	out := bufio.NewWriterSize(&transfer{w: w}, 64<<10)
 	line := entries.Next()
 	for ; !entries.Done(); line = entries.Next() {
-		if _, err := out.Write(line); err != nil {
-			return
+		for piece := range slices.Chunk(line, out.Size()) { // each has its own time
+			if _, err := out.Write(piece); err != nil {
+				return
+			}
 		}
 	}
 	if out.Flush() == nil {

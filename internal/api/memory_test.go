@@ -2,7 +2,9 @@ package api
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -100,12 +102,14 @@ func TestAClosedCursorCountsUntilItsRowsAreRead(t *testing.T) {
 		strings.Repeat("x", size))), "response_ok")
 	s.send(`"fetch_cursor","cursor_id":1,"max_count":9`)
 	closed := s.send(`"close_cursor","cursor_id":1`)
-	s.execute(1, "WAIT")
-	<-s.waiting
+	_, rows, err := s.ws.Reader(t.Context())
+	check(t, err)
 	if held := gauge(t, r, heldByBodies); held < size {
 		t.Errorf("only %d bytes are counted", held)
 	}
-	s.waiting <- struct{}{}
+	if text, err := io.ReadAll(rows); err != nil || len(text) < size || !json.Valid(text) {
+		t.Errorf("got %d bytes: %v", len(text), err)
+	}
 	s.await(closed, "response_ok")
 	awaitGauge(t, r, heldByBodies, isZero)
 }

@@ -64,17 +64,23 @@ func abbreviate(b, response []byte) []byte {
 
 // expand reverses abbreviate. It fails on an unknown phrase, or beyond limit bytes.
 func expand(short []byte, limit int) ([]byte, bool) {
-	response := make([]byte, 0, len(short)+1024)
+	size := len(short)
 	for _, code := range short {
-		switch {
-		case len(response) > limit:
+		if int(code) < len(phrases) {
+			size += len(phrases[code]) - 1
+		} else if code < ' ' {
 			return nil, false
-		case code >= ' ':
+		}
+	}
+	if size > limit {
+		return nil, false
+	}
+	response := make([]byte, 0, size)
+	for _, code := range short {
+		if code >= ' ' {
 			response = append(response, code)
-		case int(code) < len(phrases):
+		} else {
 			response = append(response, phrases[code]...)
-		default:
-			return nil, false
 		}
 	}
 	return response, true

@@ -95,8 +95,9 @@ func (x *executor) spoolFailed(err error) error {
 // rowsTo writes the current row and all further ones as the entries of a cursor.
 func (x *executor) rowsTo(w io.Writer, s *sqlite.Stmt, width int) (err error) {
 	o, response := &x.m.options, x.out
-	defer func() { x.out = response }()
-	x.out = hrana.Writer{}
+	defer func() { x.out, x.setAside = response, 0 }()
+	response.Trim()
+	x.out, x.setAside = hrana.Writer{}, response.Len()
 	x.out.Reset(nil, true)
 	for more := true; more; more, err = s.Next() {
 		if err := x.row(s, width); err != nil {

@@ -108,6 +108,7 @@ type executor struct {
 	// The call's files of rows, and how much it has written to them: see cursor.go.
 	spooled      []*spool.File
 	spooledBytes int64
+	setAside     int // the size of the response, while out has a row for one of them
 }
 
 // newExecutor needs mu. The caller removes the executor from m.executors when it is done.
@@ -217,11 +218,7 @@ func (x *executor) run(t *tenant, j *job, conn *sqlite.Conn, c conditions) (_ []
 	}
 	response := x.out.Finish(baton)
 	if cap(response) > maxKeptResponse {
-		// The rows of a statement that failed are still behind it, where no budget would count them.
-		if cap(response) > 2*len(response) {
-			response = buffers.Clone(response)
-		}
-		return response, txn, nil
+		return hrana.Trim(response), txn, nil
 	}
 	x.buffer = response
 	return buffers.Clone(response), txn, nil

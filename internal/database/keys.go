@@ -53,6 +53,10 @@ const (
 	spentSlack = keySlack * 2
 )
 
+// maxRecorded times Options.MaxResultSize is more than any response. The errors of the requests that follow a full one
+// can nearly double it, and release 0.1.0 has recorded some with as much again in names of columns.
+const maxRecorded = 3
+
 var errKeyRecord = &sqlite.Error{Code: "SQLITE_CORRUPT", Message: "its record is damaged"}
 
 // query runs Flotilla's own SQL. While the connection is in a tenant's transaction it can only
@@ -182,7 +186,7 @@ func (k *keyTable) compare(id int64, check uint64, body []byte) (m match, result
 			m = otherBody
 		default:
 			m = sameBody
-			result, readable = expand(r.response, 2*k.m.options.MaxResultSize)
+			result, readable = expand(r.response, maxRecorded*k.m.options.MaxResultSize)
 		}
 		late = m > noResult && k.resultExpired(row.Column(1).Int, r)
 	}, sqlite.Int(id))

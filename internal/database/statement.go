@@ -2,6 +2,7 @@ package database
 
 import (
 	"cmp"
+	"encoding/base64"
 	"fmt"
 	"math"
 	"slices"
@@ -97,12 +98,23 @@ const freeResponse = 1 << 20
 
 // coverResponse charges the response so far to the memory that connections share. Any number of calls
 // may be running, and the API counts a response only once its call has ended.
-func (x *executor) coverResponse() error {
-	if n := x.out.Len() - freeResponse; n > 0 && !x.call.System && !x.conn.Borrow(int64(n)) {
+func (x *executor) coverResponse() error { return x.cover(0) }
+
+// cover is coverResponse ahead of so many bytes more. The charge stays at its highest, as the buffer does.
+func (x *executor) cover(more int) error {
+	if n := x.setAside + x.out.Len() + more - freeResponse; n > 0 && !x.call.System && !x.conn.Borrow(int64(n)) {
 		x.halt = x.conn.Fault()
 		return x.halt
 	}
 	return nil
+}
+
+// makeRoom comes before so many bytes are added to the response.
+func (x *executor) makeRoom(size int) error {
+	if x.out.Len()+size > x.m.options.MaxResultSize {
+		return errResultTooLarge
+	}
+	return x.cover(size)
 }
 
 // refuseOutdated is for a statement that follows the end of a snapshot's transaction.
@@ -241,6 +253,9 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 		return err
 	}
 	x.out.BeginStmt(s.Memo)
+	if cap(s.Memo) > maxKeptMemo {
+		s.Memo = nil
+	}
 	width := 0
 	if more {
 		width = s.Width()
@@ -281,15 +296,23 @@ var (
 	}
 )
 
+// shortText is not worth measuring before it is written.
+const shortText = 16 << 10
+
 // row writes the current row, unless it does not fit, or would not reach the client unchanged. A write
 // is then undone, so that no error hides its commit.
 func (x *executor) row(s *sqlite.Stmt, width int) error {
 	x.out.BeginRow()
 	for i := range width {
 		v := s.Column(i)
-		room := x.m.options.MaxResultSize - x.out.Len()
-		if len(v.Bytes) > room || v.Type == sqlite.Text && hrana.Outgrows(v.Bytes, room) {
-			return errResultTooLarge
+		size := len(v.Bytes)
+		if v.Type == sqlite.Blob {
+			size = base64.RawStdEncoding.EncodedLen(size)
+		} else if size > shortText {
+			size = hrana.EscapedSize(v.Bytes)
+		}
+		if err := x.makeRoom(size); err != nil {
+			return err
 		}
 		if v.Type == sqlite.Text && !utf8.Valid(v.Bytes) && !s.IsExplain() { // which shows blobs as text
 			name, _ := s.ColumnName(i)
@@ -315,27 +338,25 @@ func (x *executor) memorize(s *sqlite.Stmt) error {
 	if s.Memo != nil {
 		return nil
 	}
-	cols, err := x.columns(s)
+	cols, size, err := x.columns(s)
 	if err == nil {
-		s.Memo = hrana.AppendCols(nil, cols)
+		s.Memo = hrana.AppendCols(make([]byte, 0, size), cols)
 	}
 	return err
 }
 
-func (x *executor) columns(s *sqlite.Stmt) ([]hrana.Col, error) {
-	cols, room := make([]hrana.Col, s.ColumnCount()), x.m.options.MaxResultSize
-	var encoded []byte
+// columns also returns about how much they add to the response, which has room for that.
+func (x *executor) columns(s *sqlite.Stmt) (cols []hrana.Col, size int, _ error) {
+	cols = make([]hrana.Col, s.ColumnCount())
 	for i := range cols {
-		cols[i].Name, cols[i].DeclType = s.ColumnName(i)
-		for _, text := range [...]string{cols[i].Name, cols[i].DeclType} {
-			if hrana.Outgrows(text, room) {
-				return nil, errResultTooLarge
-			}
-			encoded = hrana.AppendString(encoded[:0], text)
-			room -= len(encoded)
+		c := &cols[i]
+		c.Name, c.DeclType = s.ColumnName(i)
+		size += len(`{"name":"","decltype":null},`) + hrana.EscapedSize(c.Name) + hrana.EscapedSize(c.DeclType)
+		if err := x.makeRoom(size); err != nil {
+			return nil, 0, err
 		}
 	}
-	return cols, nil
+	return cols, size + len("[]"), x.cover(2 * size) // they are copied on their way
 }
 
 func argument(v *hrana.Value) sqlite.Value {
@@ -405,13 +426,17 @@ func (x *executor) describe(stmt *hrana.Stmt) error {
 		return x.settleAside(inTxn, err)
 	}
 	defer s.Release()
-	cols, err := x.columns(s)
+	cols, size, err := x.columns(s)
 	if err != nil {
 		return err
 	}
 	d := hrana.Description{Cols: cols, IsExplain: s.IsExplain(), IsReadOnly: s.ReadOnly()}
 	for i := range s.Params() {
 		d.Params = append(d.Params, s.ParamName(i))
+		size += len(`{"name":null},`) + hrana.EscapedSize(d.Params[i])
+	}
+	if err := x.makeRoom(size); err != nil {
+		return err
 	}
 	x.out.Describe(d)
 	return nil

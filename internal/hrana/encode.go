@@ -74,16 +74,20 @@ func AppendString[S string | []byte](b []byte, s S) []byte {
 	return append(appendEscaped(append(b, '"'), s), '"')
 }
 
-// Outgrows reports whether s is sure to take more than room bytes as a JSON string, which can be
-// six times its length. It finds that out without the memory for them.
-func Outgrows[S string | []byte](s S, room int) bool {
-	const piece, mostPerByte = 16 << 10, len(`\u0000`)
-	var scratch []byte
-	for len(s) <= room && mostPerByte*len(s) > room && len(s) > piece {
-		scratch, s = appendEscaped(scratch[:0], s[:piece]), s[piece:]
-		room -= len(scratch) - 4*mostPerByte // a character may have been cut in two
+// EscapedSize returns how long UTF-8 is within a JSON string, which can be six times its length.
+func EscapedSize[S string | []byte](s S) int {
+	size := len(s)
+	for i := 0; i < len(s); i++ {
+		switch c := s[i]; {
+		case c == '\n' || c == '"' || c == '\\':
+			size++
+		case c < ' ':
+			size += len(`u0000`)
+		case c < utf8.RuneSelf:
+			i += plainPrefix(s[i+1:])
+		}
 	}
-	return len(s) > room
+	return size
 }
 
 func appendOptional[S string | []byte](b []byte, s S) []byte {

@@ -49,6 +49,17 @@ func ExpandedSize(lines []byte) (size int64, known bool) {
 // DropRow takes back a row, given the Len before it.
 func (w *Writer) DropRow(before int) { w.buf = w.buf[:before-len(w.stepErrors)] }
 
+// Trim is [Trim] for the response so far.
+func (w *Writer) Trim() { w.buf = Trim(w.buf) }
+
+// Trim lets go of what is behind a response, where no budget would count it: room to grow, or rows that were taken back.
+func Trim(response []byte) []byte {
+	if cap(response)-len(response) > len(response)/4 {
+		return bytes.Clone(response)
+	}
+	return response
+}
+
 // TakeRows empties a cursor that has only rows. They stay valid until the next is begun.
 func (w *Writer) TakeRows() (rows []byte) {
 	rows, w.buf = w.buf, w.buf[:0]

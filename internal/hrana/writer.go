@@ -186,7 +186,7 @@ func (w *Writer) EndRow() {
 }
 
 // BareRows adds a [Result.RawRows] to a cursor: a line for each row, with only the array of its values.
-// [AppendEntry] makes an entry of that.
+// [AroundEntry] makes an entry of that.
 func (w *Writer) BareRows(rows []byte) {
 	var s scanner
 	s.reset(rows)
@@ -195,12 +195,12 @@ func (w *Writer) BareRows(rows []byte) {
 	}
 }
 
-// AppendEntry appends the entry that a line of a cursor stands for.
-func AppendEntry(b, line []byte) []byte {
+// AroundEntry returns what makes an entry of the line of a cursor that starts so.
+func AroundEntry(line []byte) (before, after string) {
 	if len(line) == 0 || line[0] != '[' {
-		return append(b, line...)
+		return "", ""
 	}
-	return append(append(append(b, `{"type":"row","row":`...), line...), '}')
+	return `{"type":"row","row":`, "}"
 }
 
 // Stats are what a statement has taken. A cursor's entries have no place for them.

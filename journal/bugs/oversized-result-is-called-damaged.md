@@ -1,13 +1,16 @@
-# A result can pass its limit, and its key's record is then called damaged
+# A result could pass its limit, and its key's record was then called damaged
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of overload.
 
-**How it shows.** A keyed call answered with 67 MiB. Its repeat got `OUTCOME_UNKNOWN`: "its record is damaged".
+**How it showed.** A keyed call answered with 67 MiB. Its repeat got `OUTCOME_UNKNOWN`: "its record is damaged".
 
-**Cause.** Column names may take a whole limit of their own, and a record is expanded only up to twice the limit.
+**Cause.** Column names could take a whole limit of their own, and a record was expanded only up to twice the limit.
 
-**To try.** Count columns against the room that is left, and record nothing that cannot be read back.
+**Fix.** Values, and the names of columns and parameters, are measured against the room that is left and charged before they are written (`executor.makeRoom`).
+A record may expand to three times the limit, which covers those that 0.1.0 has written.
 
-**Test.** `overload.TestAKeyedResultCanBeReadBack` is expected to fail.
+**Test.** `overload.TestAKeyedResultCanBeReadBack`.
+
+**Cost.** One more pass over each text of over 16 KiB.

@@ -1,13 +1,16 @@
-# A socket that does not read its cursor's answers can get a node killed
+# A socket that did not read its cursor's answers got a node killed
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of overload.
 
-**How it shows.** A read-only client sent 480 fetches for rows of 6 MB, and read nothing. The kernel killed a node of 3 GiB within ten seconds.
+**How it showed.** A read-only client sent 480 fetches for rows of 6 MB, and read nothing. The kernel killed a node of 3 GiB within ten seconds.
 
-**Cause.** A fetch counts for 16 KiB, but queues a whole spooled row.
+**Cause.** A fetch counted for 16 KiB, but queued a whole spooled row.
 
-**To try.** Borrow a row's size before reading it from the spool.
+**Fix.** At most 32 KiB of an answer is queued, and a fetch counts for that. A larger row goes to the socket's writer piece by piece, and its stream waits meanwhile.
+The same load now peaks at 149 MiB.
 
-**Test.** `overload.TestAnswersToFetchesThatAreNotReadAreBounded` is expected to fail.
+**Test.** `overload.TestAnswersToFetchesThatAreNotReadAreBounded`.
+
+**Cost.** Such an answer comes in several WebSocket frames, and later requests of its stream run only once it has been sent.

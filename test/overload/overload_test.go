@@ -15,7 +15,6 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func must(t *testing.T, err error) {
@@ -76,7 +75,7 @@ func TestAnswersToFetchesThatAreNotReadAreBounded(t *testing.T) {
 	for range rows {
 		send(`"type":"fetch_cursor","cursor_id":1,"max_count":1`)
 	}
-	knownbug.ExpectRace(t, "unread-cursor-fetches-kill-a-node", staysWithin(t, n, "rest", 300))
+	must(t, staysWithin(t, n, "rest", 300))
 }
 
 func TestRowsThatAreBeingDownloadedAreInTheAccount(t *testing.T) {
@@ -87,7 +86,7 @@ func TestRowsThatAreBeingDownloadedAreInTheAccount(t *testing.T) {
 		must(t, err)
 		defer response.Body.Close()
 	}
-	knownbug.ExpectRace(t, "slow-readers-of-large-rows-kill-a-node", staysWithin(t, n, "rest", 250))
+	must(t, staysWithin(t, n, "rest", 250))
 }
 
 func TestABodyIsChargedAsItArrives(t *testing.T) {
@@ -99,7 +98,7 @@ func TestABodyIsChargedAsItArrives(t *testing.T) {
 		_, err := io.WriteString(sender, strings.Repeat(" ", 40_000))
 		must(t, err)
 	}
-	knownbug.Expect(t, "slow-small-messages-drop-neighbours-results", staysWithin(t, n, "lent", 16))
+	must(t, staysWithin(t, n, "lent", 16))
 }
 
 func TestAKeyedResultCanBeReadBack(t *testing.T) {
@@ -120,9 +119,7 @@ func TestAKeyedResultCanBeReadBack(t *testing.T) {
 		must(t, err)
 		return string(answer)
 	}
-	var broken error
-	if first, again := post(), post(); first != again {
-		broken = fmt.Errorf("the answer had %d bytes, and its repeat is %.200s", len(first), again)
+	if first, again := post(), post(); first != again || len(first) > 40<<20 {
+		t.Errorf("the answer had %d bytes, and its repeat is %.200s", len(first), again)
 	}
-	knownbug.ExpectRace(t, "oversized-result-is-called-damaged", broken)
 }

@@ -15,20 +15,20 @@ type Account struct {
 }
 
 // NewAccount opens an Account. It needs no closing once its Holds are released.
-func (g *Controller) NewAccount() *Account { return &Account{g, newBudget(allowance, allowance)} }
+func (g *Controller) NewAccount() *Account { return &Account{g, newBudget(allowance, allowance, nil)} }
 
 // Take waits a few seconds for room, and then gives NotApplied.
 func (a *Account) Take(grant Grant, size int64) (Hold, *Problem) {
 	var timeout <-chan time.Time
 	for {
-		ownFreed := a.own.try(grant.Database, size)
+		ownFreed := a.own.try(grant.Database, size, 0)
 		if ownFreed == nil {
 			return Hold{&a.own, grant.Database, size}, nil
 		}
 		if p := a.controller.confirm(grant); p != nil {
 			return Hold{}, p
 		}
-		sharedFreed := a.controller.sockets.try(grant.Database, size)
+		sharedFreed := a.controller.sockets.try(grant.Database, size, 0)
 		if sharedFreed == nil {
 			return Hold{&a.controller.sockets, grant.Database, size}, nil
 		}

@@ -44,8 +44,8 @@ type Options struct {
 	Cluster    Cluster
 	Verifier   *auth.Verifier  // nil lets everyone do everything
 	MaxBody    int64           // 0 means DefaultMaxBody
-	Budget     int64           // of each of the two budgets; 0 means DefaultBudget
-	Memory     *memory.Account // lends to both
+	Budget     int64           // for each of bodies, results and sockets; 0 means DefaultBudget
+	Memory     *memory.Account // lends all of that
 	Registerer prometheus.Registerer
 	Audit      *logging.Audit // may be nil
 }
@@ -70,7 +70,9 @@ type Controller struct {
 	metrics     metrics
 	audit       *logging.Audit
 
-	budget    budget // for large bodies that wait for their answer and replies for their reader
+	bodies    budget // for large ones, until they are answered
+	results   budget // for large ones, until they are read
+	rows      budget // for spooled ones that are read ahead
 	sockets   budget // for what sockets hold beyond their allowances
 	confirmed confirmations
 }
@@ -78,20 +80,22 @@ type Controller struct {
 // New makes a Controller.
 func New(o Options) *Controller {
 	limit := cmp.Or(o.Budget, DefaultBudget)
+	node := &loans{node: o.Memory, held: map[string]int64{}}
 	g := &Controller{
 		fetch: o.Fetch, router: o.Router,
 		cluster:  o.Cluster,
 		verifier: o.Verifier,
 		audit:    o.Audit,
 		maxBody:  cmp.Or(o.MaxBody, DefaultMaxBody),
-		budget:   newBudget(limit, limit/3),
-		sockets:  newBudget(limit, limit/3),
+		bodies:   newBudget(limit, limit/3, node),
+		results:  newBudget(limit, limit/3, node),
+		rows:     newBudget(limit/4, limit/4, node),
+		sockets:  newBudget(limit, limit/3, node),
 	}
 	if g.Secure() {
 		g.revocations = o.Cluster.KnownRevocations()
 	}
-	g.budget.node, g.sockets.node = o.Memory, o.Memory
-	g.metrics = newMetrics(o.Registerer, &g.budget, &g.sockets)
+	g.metrics = newMetrics(o.Registerer, func() float64 { return g.bodies.used() + g.results.used() + g.rows.used() }, g.sockets.used)
 	return g
 }
 
@@ -165,7 +169,7 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 	}
 	if reply.Status == database.OK {
 		var ok bool
-		if r.Hold, ok = g.budget.take(x.Grant.Database, int64(len(reply.Body)), 0); !ok {
+		if r.Hold, ok = g.results.take(x.Grant.Database, int64(len(reply.Body)), 0); !ok {
 			// The call has run, so dropping its result is the same as losing it on the way.
 			reply.Status, reply.Message = database.Unknown, "the result was dropped, because "+
 				"too many large results are waiting for their readers; ask for fewer rows at once"
@@ -209,7 +213,7 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 func (g *Controller) fail(r *Response, x *Exchange, code, message string) {
 	var ok bool
 	r.Body = database.Failure(g.call(x), code, message)
-	if r.Hold, ok = g.budget.take(x.Grant.Database, int64(len(r.Body)), 0); !ok {
+	if r.Hold, ok = g.results.take(x.Grant.Database, int64(len(r.Body)), 0); !ok {
 		r.Body, r.Brief = database.BriefFailure(g.call(x), code, message), true
 	}
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"bytes"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +18,7 @@ const patience = 5 * time.Second
 func (g *Controller) MaxBody() int64 { return g.maxBody }
 
 // ReadBody reads a body for a database within the limit and the budget. size is its length, or
-// negative if that is unknown. Release the Hold once the call is answered. With a Problem, it returns
+// negative if that is unknown. Release the Hold once the call is answered, or refused. With a Problem, it returns
 // the start of what it has taken from r, which is all of that if it found no room.
 func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hold, *Problem) {
 	if size < 0 {
@@ -38,29 +39,46 @@ func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hol
 	return body, hold, nil
 }
 
-// readUnsized reserves the most that the body could need as soon as it proves not to be small.
-// Reserving bit by bit could leave many readers each waiting for the others' share.
+// maxStep is the most that a body of unknown size is charged ahead of its bytes.
+const maxStep = 1 << 20
+
+// readUnsized charges the body as it arrives.
 func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Problem) {
-	body, err := readSmall(io.LimitReader(r, min(Small, g.maxBody)+1))
-	var hold Hold
-	if err == nil && len(body) > Small {
-		var p *Problem
-		if hold, p = g.reserve(grant, g.maxBody); p != nil {
-			return body, Hold{}, p
-		}
-		whole := io.MultiReader(bytes.NewReader(body), r)
-		body, err = io.ReadAll(io.LimitReader(whole, g.maxBody+1))
-	}
+	start, err := readSmall(io.LimitReader(r, min(Small, g.maxBody)+1))
+	size := int64(len(start))
 	switch {
 	case err != nil:
-		hold.Release()
-		return startOf(body), Hold{}, unreadable(err)
-	case int64(len(body)) > g.maxBody:
-		hold.Release()
-		return startOf(body), Hold{}, g.tooLarge()
+		return startOf(start), Hold{}, unreadable(err)
+	case size > g.maxBody:
+		return startOf(start), Hold{}, g.tooLarge()
+	case size <= Small:
+		return start, Hold{}, nil
 	}
-	hold.Shrink(int64(len(body)))
-	return body, hold, nil
+	if p := g.confirm(grant); p != nil {
+		return start, Hold{}, p
+	}
+	parts, hold, wait := [][]byte{start}, Hold{budget: &g.bodies, database: grant.Database}, patience
+	for err == nil && size <= g.maxBody {
+		next := min(size+min(size, maxStep), g.maxBody)
+		if !hold.grow(next-hold.size, g.maxBody-next, &wait) {
+			return slices.Concat(parts...), hold, noRoom()
+		}
+		part, n := make([]byte, next+1-size), 0 // the last byte shows whether there is more
+		for more := 0; err == nil && n < len(part); n += more {
+			more, err = r.Read(part[n:]) // io.ReadFull would not tell a body's end from its loss
+		}
+		parts, size = append(parts, part[:n]), size+int64(n)
+	}
+	switch {
+	case size > g.maxBody:
+		hold.Release()
+		return startOf(start), Hold{}, g.tooLarge()
+	case err != io.EOF:
+		hold.Release()
+		return startOf(start), Hold{}, unreadable(err)
+	}
+	hold.Shrink(size)
+	return slices.Concat(parts...), hold, nil
 }
 
 // startOf returns as much of a body as needs no Hold.
@@ -84,7 +102,7 @@ func (g *Controller) reserve(grant Grant, size int64) (Hold, *Problem) {
 	if p := g.confirm(grant); p != nil {
 		return Hold{}, p
 	}
-	hold, ok := g.budget.take(grant.Database, size, patience)
+	hold, ok := g.bodies.take(grant.Database, size, patience)
 	if !ok {
 		return Hold{}, noRoom()
 	}

@@ -14,11 +14,12 @@ const Small = 16 << 10
 // nodePoll is the pause of one who waits for the node's account, which tells nobody when it has room.
 const nodePoll = 100 * time.Millisecond
 
-// budget bounds the memory that clients can make a node hold.
+// budget bounds one kind of memory that clients can make a node hold. A database must leave as much of it as it
+// holds, so those that hold most are refused first, and a few cannot use it up.
 type budget struct {
 	limit int64
-	share int64           // of one database, unless it has a single hold
-	node  *memory.Account // which lends it, unless that is nil
+	share int64  // of one database, unless it has a single hold
+	loans *loans // nil for a socket's allowance, which is neither lent nor shared
 
 	mu    sync.Mutex
 	total int64            // <= limit; the sum of held
@@ -26,8 +27,46 @@ type budget struct {
 	freed chan struct{}    // closed by the next release; nil if nobody waits
 }
 
-func newBudget(limit, share int64) budget {
-	return budget{limit: limit, share: share, held: map[string]int64{}}
+func newBudget(limit, share int64, from *loans) budget {
+	return budget{limit: limit, share: share, loans: from, held: map[string]int64{}}
+}
+
+// loans make each database one borrower of the node's account, whatever budgets it draws on.
+type loans struct {
+	node *memory.Account
+
+	mu   sync.Mutex
+	held map[string]int64 // no zeros
+}
+
+// borrow takes size, if spare more could be had too.
+func (l *loans) borrow(database string, size, spare int64) bool {
+	if l == nil {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.node.Borrow(l.held[database], size+spare) {
+		return false
+	}
+	l.node.Repay(spare)
+	l.held[database] += size
+	return true
+}
+
+func (l *loans) repay(database string, size int64) {
+	if l != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.node.Repay(size)
+		deduct(l.held, database, size)
+	}
+}
+
+func deduct(held map[string]int64, database string, size int64) {
+	if held[database] -= size; held[database] == 0 {
+		delete(held, database)
+	}
 }
 
 // Hold is a part of a budget. The zero value holds nothing.
@@ -42,27 +81,44 @@ func (b *budget) take(database string, size int64, patience time.Duration) (Hold
 	if size <= Small {
 		return Hold{}, true
 	}
-	timeout := time.After(patience)
+	h := Hold{budget: b, database: database}
+	ok := h.grow(size, 0, &patience)
+	return h, ok
+}
+
+// grow adds to a hold that has a budget, and takes its wait off patience. spare is how much more it may come to need.
+// It grows only while that fits too, so the last to have grown can finish, and they do not all wait for each other.
+func (h *Hold) grow(more, spare int64, patience *time.Duration) bool {
 	for {
-		freed := b.try(database, size)
+		freed := h.budget.try(h.database, more, spare)
 		if freed == nil {
-			return Hold{b, database, size}, true
+			h.size += more
+			return true
+		} else if *patience <= 0 {
+			return false
 		}
+		began := time.Now()
 		select {
 		case <-freed:
-		case <-timeout:
-			return Hold{}, false
+		case <-time.After(*patience):
 		}
+		*patience -= time.Since(began)
 	}
 }
 
+// modest is how much a database may hold with nothing to spare, so that its short messages pass at a crowded node.
+const modest = 1 << 20
+
 // try charges size and returns nil, or returns a channel that says when to try again.
-func (b *budget) try(database string, size int64) <-chan struct{} {
+func (b *budget) try(database string, size, spare int64) <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	held := b.held[database]
-	if b.total+size <= b.limit && (held == 0 || held+size <= b.share) {
-		if !b.node.Borrow(held, size) {
+	if held+size <= modest {
+		spare = 0
+	}
+	if b.fits(held, size+spare) {
+		if !b.loans.borrow(database, size, spare) {
 			later := make(chan struct{})
 			time.AfterFunc(nodePoll, func() { close(later) })
 			return later
@@ -74,6 +130,14 @@ func (b *budget) try(database string, size int64) <-chan struct{} {
 		b.freed = make(chan struct{})
 	}
 	return b.freed
+}
+
+func (b *budget) fits(held, more int64) bool {
+	left := b.limit - b.total - more
+	if b.loans == nil {
+		return left >= 0
+	}
+	return left >= held+more && (held == 0 || held+more <= b.share)
 }
 
 func (b *budget) used() float64 {
@@ -94,10 +158,8 @@ func (h *Hold) Shrink(size int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.total -= h.size - size
-	b.node.Repay(h.size - size)
-	if b.held[h.database] -= h.size - size; b.held[h.database] == 0 {
-		delete(b.held, h.database)
-	}
+	b.loans.repay(h.database, h.size-size)
+	deduct(b.held, h.database, h.size-size)
 	h.size = size
 	if b.freed != nil {
 		close(b.freed)

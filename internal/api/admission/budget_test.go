@@ -1,8 +1,12 @@
 package admission
 
 import (
+	"io"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -11,9 +15,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/memory"
 )
 
-func TestOneDatabaseCannotUseTheWholeBudget(t *testing.T) {
+func TestAFewDatabasesCannotUseTheWholeBudget(t *testing.T) {
 	const third = 10 * Small
-	b := &New(Options{Budget: 3 * third}).budget
+	b := &New(Options{Budget: 3 * third}).bodies
 	take := func(database string, size int64, want bool) Hold {
 		t.Helper()
 		hold, ok := b.take(database, size, 0)
@@ -25,18 +29,21 @@ func TestOneDatabaseCannotUseTheWholeBudget(t *testing.T) {
 	first := take("a", third, true)
 	take("a", Small+1, false)
 	take("b", third, true)
-	take("c", third, true)
-	take("d", Small+1, false)
+	take("c", third, false)
+	take("c", third/2, true)
+	take("c", Small+1, false)
+	modest := take("d", 2*Small, true)
+	modest.Release()
 	take("a", Small, true)
 
 	waited := make(chan bool)
 	go func() {
-		_, ok := b.take("d", third, time.Hour)
+		_, ok := b.take("d", third/2, time.Hour)
 		waited <- ok
 	}()
 	first.Release()
 	first.Release()
-	if !<-waited || b.used() != 3*third {
+	if !<-waited || b.used() != 2*third {
 		t.Fatalf("%v bytes are in use", b.used())
 	}
 }
@@ -44,15 +51,15 @@ func TestOneDatabaseCannotUseTheWholeBudget(t *testing.T) {
 func TestABodyOfUnknownSizeHoldsOnlyWhatItHas(t *testing.T) {
 	g, a := New(Options{}), Grant{Database: "a"}
 	body, hold, p := g.ReadBody(a, strings.NewReader(strings.Repeat("x", 2*Small)), -1)
-	if p != nil || len(body) != 2*Small || g.budget.used() != 2*Small {
-		t.Fatalf("read %d bytes and hold %v: %v", len(body), g.budget.used(), p)
+	if p != nil || len(body) != 2*Small || g.bodies.used() != 2*Small {
+		t.Fatalf("read %d bytes and hold %v: %v", len(body), g.bodies.used(), p)
 	}
 	hold.Release()
 	if _, _, p := g.ReadBody(a, strings.NewReader("short"), 2*Small); p == nil {
 		t.Fatal("a truncated body was accepted")
 	}
-	if g.budget.used() != 0 || len(g.budget.held) != 0 {
-		t.Fatalf("still held: %v", g.budget.held)
+	if g.bodies.used() != 0 || len(g.bodies.held) != 0 {
+		t.Fatalf("still held: %v", g.bodies.held)
 	}
 }
 
@@ -61,12 +68,12 @@ func TestBodiesAndSocketsBorrowFromTheNodesOneAccount(t *testing.T) {
 	g := New(Options{Memory: node})
 	var holds []Hold
 	for i := range 24 {
-		for _, b := range []*budget{&g.budget, &g.sockets} {
+		for _, b := range []*budget{&g.bodies, &g.sockets} {
 			hold, _ := b.take(strings.Repeat("a", i), DefaultMaxBody, 0)
 			holds = append(holds, hold)
 		}
 	}
-	if used := g.budget.used() + g.sockets.used(); used > 640<<20 || used != float64(node.Entries()[0]) {
+	if used := g.bodies.used() + g.sockets.used(); used > 640<<20 || used != float64(node.Entries()[0]) {
 		t.Errorf("they hold %v, and the node has lent %d", used, node.Entries()[0])
 	}
 	for _, hold := range holds {
@@ -75,7 +82,7 @@ func TestBodiesAndSocketsBorrowFromTheNodesOneAccount(t *testing.T) {
 
 	node.Book(640 << 20)
 	time.AfterFunc(time.Millisecond, func() { node.Repay(640 << 20) })
-	hold, ok := g.budget.take("a", DefaultMaxBody, time.Hour)
+	hold, ok := g.bodies.take("a", DefaultMaxBody, time.Hour)
 	if hold.Release(); !ok || node.Entries()[0] != 0 {
 		t.Errorf("a body that waited got %v, and %d bytes stay lent", ok, node.Entries()[0])
 	}
@@ -119,5 +126,85 @@ func TestACallOfFewRequestsIsRefusedInFullHoweverLargeItsBaton(t *testing.T) {
 	r := g.Answer(x, database.Reply{Status: database.NotApplied})
 	if response, err := hrana.ParseResponse(r.Body); err != nil || len(response.Answers) != 2 {
 		t.Errorf("%v: %.300s", err, r.Body)
+	}
+}
+
+// A pausing reader calls a function, and then ends.
+type pausing func()
+
+func (p pausing) Read([]byte) (int, error) {
+	p()
+	return 0, io.EOF
+}
+
+func spaces(n int) io.Reader { return strings.NewReader(strings.Repeat(" ", n)) }
+
+func TestABodyIsChargedAsItArrives(t *testing.T) {
+	g := New(Options{})
+	for _, size := range []int{40_000, 300_000, 5 << 20, DefaultMaxBody - 1} {
+		body, hold, p := g.ReadBody(Grant{}, io.MultiReader(spaces(size), pausing(func() {
+			if used := int(g.bodies.used()); used < size || used > size+min(size, maxStep)+1 {
+				t.Errorf("%d bytes count for %d", size, used)
+			}
+		}), spaces(1)), -1)
+		if hold.Release(); p != nil || len(body) != size+1 {
+			t.Errorf("read %d of %d bytes: %v", len(body), size+1, p)
+		}
+	}
+	for _, r := range []io.Reader{spaces(DefaultMaxBody + 1), io.MultiReader(spaces(40_000), iotest.ErrReader(io.ErrUnexpectedEOF))} {
+		if _, _, p := g.ReadBody(Grant{}, r, -1); p == nil || g.bodies.used() != 0 {
+			t.Errorf("a bad body got %v, and holds %v", p, g.bodies.used())
+		}
+	}
+}
+
+func TestBodiesThatGrowTogetherAllArrive(t *testing.T) {
+	for _, databases := range []int{1, 40} {
+		g := New(Options{Memory: memory.NewAccount(3 << 30)})
+		var growing []*Hold
+		for i := range 40 {
+			growing = append(growing, &Hold{budget: &g.bodies, database: strconv.Itoa(i % databases)})
+		}
+		for len(growing) > 0 {
+			stuck := true
+			growing = slices.DeleteFunc(growing, func(h *Hold) (whole bool) {
+				stuck = !h.grow(maxStep, DefaultMaxBody-h.size-maxStep, new(time.Duration)) && stuck
+				if whole = h.size == DefaultMaxBody; whole {
+					h.Release()
+				}
+				return whole
+			})
+			if stuck {
+				t.Fatalf("%d bodies of %d databases wait for each other", len(growing), databases)
+			}
+		}
+	}
+}
+
+func TestThreeDatabasesLeaveRoomForAFourth(t *testing.T) {
+	g := New(Options{Memory: memory.NewAccount(3 << 30)})
+	budgets := []*budget{&g.bodies, &g.results, &g.rows, &g.sockets}
+	for size := int64(DefaultMaxBody); size > Small; size /= 2 {
+		for _, b := range budgets {
+			for i := range 3 * 8 {
+				b.take(strconv.Itoa(i%3), size, 0)
+			}
+		}
+	}
+	for i, b := range budgets {
+		hold, ok := b.take("fourth", 4<<20, 0)
+		if hold.Release(); !ok {
+			t.Errorf("budget %d has lent %v", i, b.used())
+		}
+	}
+}
+
+func TestBodiesLeaveRoomForTheirDatabasesResults(t *testing.T) {
+	g := New(Options{Memory: memory.NewAccount(3 << 30), Cluster: noCluster{}})
+	for range 4 {
+		g.bodies.take("", DefaultMaxBody, 0)
+	}
+	if r := g.Answer(&Exchange{}, database.Reply{Body: make([]byte, 1<<20)}); len(r.Body) != 1<<20 {
+		t.Errorf("got %s", r.Body)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/spool"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -20,6 +21,13 @@ type Entries struct {
 	// files has one for each hrana.Spooled that is left, and reading the first of them once its turn has come.
 	files   []fetched
 	reading *bufio.Reader
+	buffers Hold // for those
+
+	// A spooled row is read to its end before any of it is given out, so that its loss leaves no half of a line.
+	// Without room for that, it passes piece by piece.
+	ahead  [][]byte
+	room   Hold // for all of ahead but the last, which is in reading
+	within bool // a line has been given out in part
 
 	standing func() error // may be nil
 	begun    bool
@@ -30,21 +38,30 @@ type fetched struct {
 	err error
 }
 
-// Fetch is the node's Fetcher.
-func (g *Controller) Fetch(ctx context.Context, rows hrana.Spooled) (io.ReadCloser, error) {
-	return g.fetch(ctx, rows)
-}
+const (
+	// pieceSize is the most of a spooled row that Next returns.
+	pieceSize = 64 << 10
+	// fileMemory is about what an open file takes, with its connection to another node.
+	fileMemory = 64 << 10
+)
 
 // ReadEntries opens all files at once, since they would not wait for a slow client.
-func ReadEntries(ctx context.Context, lines []byte, fetch Fetcher) *Entries {
-	e := &Entries{rest: lines}
+func (g *Controller) ReadEntries(ctx context.Context, grant Grant, lines []byte) *Entries {
+	e := &Entries{rest: lines, room: Hold{budget: &g.rows, database: grant.Database}}
 	if !hrana.HasSpooled(lines) {
 		return e
 	}
+	// Like a socket's, these buffers are small and last long. Large results must not crowd them out.
+	e.buffers = Hold{budget: &g.sockets, database: grant.Database}
+	need, wait := int64(spool.ExpandMemory+2*pieceSize+fileMemory), patience
 	for line := range bytes.Lines(lines) {
 		if spooled, ok := hrana.ParseSpooled(line); ok {
-			file, err := fetch(ctx, spooled)
-			e.files = append(e.files, fetched{file, err})
+			file := fetched{err: spool.ErrTooMany}
+			if e.buffers.grow(need, 0, &wait) {
+				file.ReadCloser, file.err = g.fetch(ctx, spooled)
+				need = fileMemory
+			}
+			e.files = append(e.files, file)
 		}
 	}
 	return e
@@ -56,25 +73,19 @@ func (e *Entries) While(standing func() error) *Entries {
 	return e
 }
 
-// Next returns a line, with its newline if it has one, or nil after the last. It is valid until the next call. If rows
-// cannot be had, the last line is an error, and their step never ends.
+// Next returns a line, with its newline if it has one, or a piece of a long row, or nil after the last. It is valid
+// until the next call. If rows cannot be had, the last line is an error, and their step never ends.
 func (e *Entries) Next() []byte {
-	if e.begun && e.standing != nil && !e.Done() {
+	if e.begun && e.standing != nil && !e.Done() && !e.within {
 		if err := e.standing(); err != nil {
 			return e.fail(err)
 		}
 	}
 	e.begun = true
 	if e.reading != nil {
-		line, err := e.reading.ReadSlice('\n')
-		if err == bufio.ErrBufferFull {
-			start := bytes.Clone(line)
-			line, err = e.reading.ReadBytes('\n')
-			line = append(start, line...)
-		}
-		if err == nil {
-			return line
-		} else if err != io.EOF || len(line) > 0 {
+		if piece, err := e.nextPiece(); err == nil {
+			return piece
+		} else if err != io.EOF {
 			return e.fail(err)
 		}
 		e.files[0].Close()
@@ -87,16 +98,48 @@ func (e *Entries) Next() []byte {
 		} else if err := e.files[0].err; err != nil {
 			return e.fail(err)
 		}
-		e.reading = bufio.NewReaderSize(spool.Expand(e.files[0]), 64<<10)
+		e.reading = bufio.NewReaderSize(spool.Expand(e.files[0]), pieceSize)
 		return e.Next()
 	}
 	return nil
 }
 
+// nextPiece returns io.EOF only after a whole line.
+func (e *Entries) nextPiece() ([]byte, error) {
+	for more := len(e.ahead) == 0; more; {
+		piece, err := e.reading.ReadSlice('\n')
+		switch {
+		case err == nil && len(e.ahead) == 0:
+			e.within = false
+			return piece, nil
+		case err == io.EOF && (len(piece) > 0 || len(e.ahead) > 0 || e.within):
+			return nil, io.ErrUnexpectedEOF
+		case err != nil && err != bufio.ErrBufferFull:
+			return nil, err
+		}
+		if more = err != nil && !e.within && e.room.grow(pieceSize, 0, new(time.Duration)); more {
+			piece = bytes.Clone(piece)
+		}
+		e.ahead = append(e.ahead, piece)
+	}
+	piece := e.ahead[0]
+	e.ahead[0], e.ahead = nil, e.ahead[1:]
+	e.room.Shrink(int64(len(e.ahead)) * pieceSize)
+	e.within = piece[len(piece)-1] != '\n'
+	return piece, nil
+}
+
+// WithinLine reports whether Next has more of the same line.
+func (e *Entries) WithinLine() bool { return e.within }
+
 func (e *Entries) fail(err error) []byte {
+	var line []byte
+	if e.within {
+		line = append(line, '\n')
+	}
 	e.Close()
 	message := fmt.Sprintf("the call has run, but the rest of its rows were lost: %v", err)
-	return append(hrana.AppendError([]byte(`{"type":"error","error":`), hrana.CodeOutcomeUnknown, message), "}\n"...)
+	return append(hrana.AppendError(append(line, `{"type":"error","error":`...), hrana.CodeOutcomeUnknown, message), "}\n"...)
 }
 
 // Len returns the bytes of the lines that are left in memory.
@@ -112,5 +155,7 @@ func (e *Entries) Close() {
 			file.Close()
 		}
 	}
+	e.buffers.Release()
+	e.room.Release()
 	*e = Entries{}
 }

@@ -21,7 +21,7 @@ type metrics struct {
 	badTokens prometheus.Counter
 }
 
-func newMetrics(r prometheus.Registerer, bodies, sockets *budget) (m metrics) {
+func newMetrics(r prometheus.Registerer, bodies, sockets func() float64) (m metrics) {
 	f := promauto.With(r)
 	calls := f.NewCounterVec(prometheus.CounterOpts{
 		Name: "flotilla_requests_total",
@@ -44,10 +44,10 @@ func newMetrics(r prometheus.Registerer, bodies, sockets *budget) (m metrics) {
 	f.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "flotilla_request_held_bytes",
 		Help: "Memory held by large requests and large replies.",
-	}, bodies.used)
+	}, bodies)
 	f.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "flotilla_websocket_held_bytes",
 		Help: "Memory reserved by WebSockets beyond their allowances.",
-	}, sockets.used)
+	}, sockets)
 	return m
 }

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -57,6 +58,8 @@ type conn struct {
 type outgoing struct {
 	message []byte
 	holds   []admission.Hold // released once the message is written
+	// rest, if set, yields more of the message as the client takes it. The writer closes it.
+	rest *io.PipeReader
 }
 
 func newConn(s *Server, ws *websocket.Conn, database string, client Client, from netip.AddrPort) *conn {
@@ -173,6 +176,7 @@ func (c *conn) read(session *session) error {
 		}
 		frame, hold, err := c.readFrame(*session.grant.Load(), r)
 		if err != nil {
+			hold.Release()
 			return err
 		}
 		deadline.Stop()
@@ -234,7 +238,7 @@ func (c *conn) write(k *cork) {
 	for m := range c.out {
 		deadline.Reset(admission.TransferTime(int64(len(m.message))))
 		k.holding.Store(len(c.out) > 0)
-		if c.ws.Write(context.Background(), websocket.MessageText, m.message) != nil {
+		if c.writeMessage(m, deadline) != nil {
 			c.broken.Store(true)
 			_ = c.ws.CloseNow()
 		}
@@ -244,6 +248,35 @@ func (c *conn) write(k *cork) {
 		}
 		<-c.slots
 	}
+}
+
+func (c *conn) writeMessage(m outgoing, deadline *time.Timer) error {
+	if m.rest == nil {
+		return c.ws.Write(context.Background(), websocket.MessageText, m.message)
+	}
+	defer m.rest.Close()
+	w, err := c.ws.Writer(context.Background(), websocket.MessageText)
+	if err != nil {
+		return err
+	}
+	if _, err := io.Copy(&paced{w: w, deadline: deadline, began: time.Now()}, io.MultiReader(bytes.NewReader(m.message), m.rest)); err != nil {
+		return err
+	}
+	return w.Close()
+}
+
+// A paced writer gives a message whose size is not known the time that it would have had otherwise.
+type paced struct {
+	w        io.Writer
+	deadline *time.Timer
+	began    time.Time
+	size     int64
+}
+
+func (p *paced) Write(b []byte) (int, error) {
+	p.size += int64(len(b))
+	p.deadline.Reset(admission.TransferTime(p.size) - time.Since(p.began))
+	return p.w.Write(b)
 }
 
 // watch closes the socket once its token has ended, its client has gone, or the server drains.

@@ -39,13 +39,9 @@ func (c *cursor) fill(raw hrana.RawAnswer, holds ...admission.Hold) hrana.RawAns
 		writeBatch(&w, batch)
 	}
 	_, lines, _ := bytes.Cut(w.Finish(nil), []byte("\n")) // the first line is for HTTP
-	c.entries = *admission.ReadEntries(context.Background(), lines, c.openSpooled).While(c.standing)
+	c.entries = *c.stream.conn.server.controller.ReadEntries(context.Background(), c.stream.grant, lines).While(c.standing)
 	c.holds = holds
 	return ok("open_cursor")
-}
-
-func (c *cursor) openSpooled(ctx context.Context, rows hrana.Spooled) (io.ReadCloser, error) {
-	return c.stream.conn.server.controller.Fetch(ctx, rows)
 }
 
 func writeBatch(w *hrana.Writer, batch hrana.Answer) {
@@ -67,17 +63,54 @@ func writeBatch(w *hrana.Writer, batch hrana.Answer) {
 	w.End()
 }
 
-// fetch returns at most maxCount entries, and stops early once they are no longer small.
-func (c *cursor) fetch(maxCount uint32) hrana.RawAnswer {
+// maxQueuedFetch is how much of the answer to a fetch may wait in memory for its turn.
+const maxQueuedFetch = 2 * admission.Small
+
+// fetch answers with at most MaxCount entries, and stops early once they are no longer small.
+func (c *cursor) fetch(j *job) {
 	b := []byte(`{"type":"fetch_cursor","entries":[`)
-	for n := uint32(0); n < maxCount && !c.entries.Done() && len(b) < admission.Small; n++ {
+	for n := uint32(0); n < j.MaxCount && !c.entries.Done() && len(b) < admission.Small; n++ {
 		if n > 0 {
 			b = append(b, ',')
 		}
-		b = hrana.AppendEntry(b, bytes.TrimSuffix(c.entries.Next(), []byte("\n")))
+		piece := c.next()
+		before, after := hrana.AroundEntry(piece)
+		if b = append(b, before...); c.entries.WithinLine() || len(b)+len(piece) > maxQueuedFetch {
+			c.fetchLarge(j, b, piece, after)
+			return
+		}
+		b = append(append(b, piece...), after...)
 	}
-	b = strconv.AppendBool(append(b, `],"done":`...), c.entries.Done())
-	return hrana.RawAnswer{Response: append(b, '}')}
+	c.stream.answer(j, hrana.RawAnswer{Response: c.appendEnd(b)})
+}
+
+// fetchLarge hands the last entry of an answer to the socket's writer piece by piece, and so waits for the client. If
+// the rest of that entry is lost, the message cannot be completed, and the socket ends.
+func (c *cursor) fetchLarge(j *job, start, piece []byte, after string) {
+	rest, w := io.Pipe()
+	defer w.CloseWithError(io.ErrUnexpectedEOF)
+	message := hrana.RawAnswer{Response: start}.Message(j.RequestID)
+	c.stream.conn.out <- outgoing{message: message[:len(message)-len("}")], holds: []admission.Hold{j.room}, rest: rest}
+	j.answered = true
+	_, err := w.Write(piece)
+	for err == nil && c.entries.WithinLine() {
+		if piece = c.next(); c.entries.Done() {
+			return
+		}
+		_, err = w.Write(piece)
+	}
+	if err != nil {
+		c.entries.Close() // the socket has ended, and its other fetches need not read on
+		return
+	}
+	_, _ = w.Write(append(c.appendEnd([]byte(after)), '}'))
+	w.Close()
+}
+
+func (c *cursor) next() []byte { return bytes.TrimSuffix(c.entries.Next(), []byte("\n")) }
+
+func (c *cursor) appendEnd(b []byte) []byte {
+	return append(strconv.AppendBool(append(b, `],"done":`...), c.entries.Done()), '}')
 }
 
 // close returns what the cursor held, which must outlast the answers to its fetches.

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -36,7 +37,8 @@ func TestACursorTakesAboutWhatItsReplyIsCountedFor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var c cursor
+	socket := &conn{server: &Server{controller: admission.New(admission.Options{})}, out: make(chan outgoing, 1)}
+	c := cursor{stream: &stream{conn: socket}}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	c.fill(answers[0])
@@ -47,7 +49,8 @@ func TestACursorTakesAboutWhatItsReplyIsCountedFor(t *testing.T) {
 
 	var got [][]byte
 	for c.entries.Len() > 0 {
-		part := bytes.TrimPrefix(c.fetch(7).Response, []byte(`{"type":"fetch_cursor","entries":[`))
+		c.fetch(&job{Message: hrana.Message{MaxCount: 7}})
+		_, part, _ := bytes.Cut((<-socket.out).message, []byte(`{"type":"fetch_cursor","entries":[`))
 		got = append(got, part[:bytes.LastIndex(part, []byte(`],"done"`))])
 	}
 	want := bytes.Split(bytes.TrimSpace(write(true)), []byte("\n"))[1:]

@@ -102,8 +102,10 @@ func (s *session) handle(m hrana.Message, frameSize int, hold admission.Hold) er
 func (s *session) cost(m hrana.Message, frameSize int) int {
 	const longestEscape = len(`\ufffd`)
 	size := entrySize + min(frameSize, admission.Small) + longestEscape*min(len(m.SQL), maxStoredText)
-	if m.Request != nil || m.Type == hrana.MsgFetchCursor {
+	if m.Request != nil {
 		size += admission.Small // its answer
+	} else if m.Type == hrana.MsgFetchCursor {
+		size += maxQueuedFetch
 	}
 	for _, id := range m.SQLIDs {
 		if text := s.stored[id]; text != nil {

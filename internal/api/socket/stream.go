@@ -91,7 +91,7 @@ func (s *stream) run() {
 }
 
 func (s *stream) answer(j *job, a hrana.RawAnswer, holds ...admission.Hold) {
-	s.conn.out <- outgoing{a.Message(j.RequestID), append(holds, j.room)}
+	s.conn.out <- outgoing{message: a.Message(j.RequestID), holds: append(holds, j.room)}
 	j.answered = true
 }
 
@@ -119,7 +119,7 @@ func (s *stream) next() []*job {
 // local runs and answers a job that is no call.
 func (s *stream) local(j *job) {
 	if j.Type == hrana.MsgFetchCursor {
-		s.answer(j, j.cursor.fetch(j.MaxCount))
+		j.cursor.fetch(j)
 		return
 	}
 	answer, holds := ok("close_cursor"), []admission.Hold(nil)
@@ -251,7 +251,7 @@ func (s *stream) pipeline(jobs []*job) (body []byte, requests int) {
 }
 
 // What a call has beside its requests and its baton is under perCall bytes, and perStored for each text.
-const perCall, perStored = 64, 48
+const perCall, perStored = 96, 48
 
 func (s *stream) beginBody(size int) []byte {
 	body := append(make([]byte, 0, size+len(s.baton)+perCall), '{')

@@ -20,6 +20,8 @@ const (
 	// unclaimedFor is how long a file waits to be opened once its call is answered. The reply may have been lost.
 	unclaimedFor = 30 * time.Second
 	blockSize    = 256 << 10
+	// ExpandMemory is what a reader from [Expand] takes: a block as it was sent, and as it was written.
+	ExpandMemory = 2 * blockSize
 )
 
 var (

@@ -22,6 +22,8 @@ const (
 	stride = 1 << 15
 	// To ignore case, the parser visits each character of a range, which takes up to 4 ms and cannot be stopped.
 	maxWideRanges = 20
+	// Each instruction has room for all captures during a match, although none is asked for.
+	maxCaptures = 4
 )
 
 var (
@@ -80,9 +82,15 @@ func compile(expr string) (compiled, error) {
 	if c.size = overhead + sizeOf(tree, 1); c.size > maxSize {
 		return c, errTooLarge
 	}
+	plain := expr
+	if tree.MaxCap() > maxCaptures {
+		plain = withoutCaptures(expr)
+	}
 	// An expression that begins with ^ would get a one-pass program, whose making takes up to the cube of its size.
-	if c.Regexp, err = regexp.Compile("()" + expr); err != nil {
+	if c.Regexp, err = regexp.Compile("()" + plain); err != nil {
 		return c, err
+	} else if c.NumSubexp() > 1+maxCaptures {
+		return c, errTooLarge
 	}
 	cache.Lock()
 	defer cache.Unlock()
@@ -92,6 +100,26 @@ func compile(expr string) (compiled, error) {
 	}
 	cache.byText[expr] = c
 	return c, nil
+}
+
+const (
+	classChar = `(?:\\x\{[^}]*\}|\\x..|\\[0-7]{1,3}|\\.|[^\]])`
+	rangeEnd  = `(?:-` + classChar + `)?`
+	class     = `\[\^?(?:\]` + rangeEnd + `)?(?:\[:\^?[a-z]+:\]|\\[dDsSwW]|\\[pP](?:\{[^}]*\}|.)|` + classChar + rangeEnd + `)*\]`
+)
+
+// parentheses matches the start of a group, and all in which a parenthesis starts none.
+var parentheses = regexp.MustCompile(`(?s)\((?:\?P?<\w+>|\?)?|\\Q.*?(?:\\E|$)|\\.|` + class)
+
+// withoutCaptures rewrites the text of a valid expression. Printing its tree instead would visit each character of a wide
+// class, which cannot be stopped.
+func withoutCaptures(expr string) string {
+	return parentheses.ReplaceAllStringFunc(expr, func(token string) string {
+		if token[0] == '(' && token != "(?" {
+			return "(?:"
+		}
+		return token
+	})
 }
 
 // sizeOf is for an expression that is repeated so many times.

@@ -1,13 +1,11 @@
 package pattern
 
 import (
-	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"runtime"
 	"strings"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func never() bool { return false }
@@ -56,9 +54,35 @@ func TestGroupsTakeNoMemoryInAMatch(t *testing.T) {
 		t.Fatal(err)
 	}
 	runtime.ReadMemStats(&after)
-	var broken error
 	if took := after.TotalAlloc - before.TotalAlloc; took > 16<<20 {
-		broken = fmt.Errorf("it took %d MiB", took>>20)
+		t.Errorf("it took %d MiB", took>>20)
 	}
-	knownbug.Expect(t, "regexp-groups-take-gigabytes", broken)
+}
+
+func TestAPatternMeansTheSameWithoutItsCaptures(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	some := func(most int, tokens []string) (s string) {
+		for range random.IntN(most + 1) {
+			s += tokens[random.IntN(len(tokens))]
+		}
+		return s
+	}
+	tokens := strings.Fields(`( ( ( ) ) ) [ [ ] ] ^ - - + \ \Q \E [:alpha:] [: :] \d \pL \p{Lu} \x28 \x{29} \050 (?i) (?: (?P<n> (?<m> a A | * ? {2}`)
+	letters := strings.Fields(`( ) [ ] ? : - a A P < \ 1`)
+	for range 100_000 {
+		expr := some(10, tokens)
+		written, err := regexp.Compile(expr)
+		if err != nil {
+			continue
+		}
+		plain, err := regexp.Compile(withoutCaptures(expr))
+		if err != nil || plain.NumSubexp() > 0 {
+			t.Fatalf("%q became %q: %v", expr, withoutCaptures(expr), err)
+		}
+		for range 20 {
+			if text := some(3, letters); plain.MatchString(text) != written.MatchString(text) {
+				t.Fatalf("%q became %q, which differs for %q", expr, plain, text)
+			}
+		}
+	}
 }
