@@ -188,7 +188,7 @@ func (im *importer) create(ctx context.Context, name string, source *exports.Sou
 		}
 	}
 	past := cluster.Past{
-		AppliedThrough: im.appliedThrough, Exported: source.Listed() || im.salvaged != nil,
+		AppliedThrough: im.appliedThrough, Exported: source.Listed() || im.salvaged != nil, Unknown: source.PastUnknown,
 	}
 	ran, err := im.ImportWith(ctx, name, source, source.Size(), past)
 	im.ran.add(ran)

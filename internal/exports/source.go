@@ -18,11 +18,12 @@ import (
 
 // A Source is a SQLite file that is fit to be imported, as far as can be told without SQLite.
 type Source struct {
-	file   *os.File
-	paths  []string // as given, and with its links followed
-	opened os.FileInfo
-	listed bool   // in a manifest
-	heldAs string // its database's name, if the manifest says that this was held
+	file        *os.File
+	paths       []string // as given, and with its links followed
+	opened      os.FileInfo
+	listed      bool   // in a manifest
+	PastUnknown bool   // by that manifest
+	heldAs      string // its database's name, if the manifest says that this was held
 }
 
 // Open opens a file for import. If the manifest lists it, it must be as it was exported. The
@@ -54,7 +55,7 @@ func Open(path string, m *Manifest) (*Source, error) {
 			s.Close()
 			return nil, err
 		}
-		if s.listed = !slices.Contains(m.PastUnknown, name); slices.Contains(m.Held, name) {
+		if s.listed, s.PastUnknown = true, slices.Contains(m.PastUnknown, name); slices.Contains(m.Held, name) {
 			s.heldAs = name
 		}
 	}
@@ -64,7 +65,7 @@ func Open(path string, m *Manifest) (*Source, error) {
 // Held reports whether the file is of a database with this name, from which migrations were held.
 func (s *Source) Held(name string) bool { return name != "" && s.heldAs == name }
 
-// Listed reports whether a manifest vouches that the file is as a cluster exported it, and its record of migrations whole.
+// Listed reports whether a manifest vouches that the file is as a cluster exported it.
 func (s *Source) Listed() bool { return s.listed }
 
 // Dir returns the directory in which the file really lies.

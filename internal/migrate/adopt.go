@@ -31,7 +31,12 @@ const (
 	listTables = `SELECT name FROM sqlite_schema WHERE type = 'table'
 		AND name NOT LIKE 'sqlite\_%' ESCAPE '\' AND name NOT LIKE 'libsql\_flotilla%' ESCAPE '\'`
 	// startLedger fails if there is one.
-	startLedger = `CREATE TABLE ` + ledgerTable
+	startLedger  = `CREATE TABLE ` + ledgerTable
+	writeAdopted = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, 'before ' || datetime('now'))`
+	listAdopted  = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at GLOB 'before *'`
+	// doubtTable marks a copy whose database has since been adopted, or is waiting for that.
+	doubtTable = "libsql_flotilla_unknown_past"
+	markDoubt  = "CREATE TABLE IF NOT EXISTS " + doubtTable + " (unused)"
 )
 
 // otherLedgers are the tables in which other tools record migrations, in lower case.
@@ -95,9 +100,9 @@ func Through(marks []Mark, last string) ([]Mark, error) {
 }
 
 func adopting(marks []Mark) []hrana.Statement {
-	steps := []hrana.Statement{hrana.SQL(takeLock), hrana.SQL(startLedger)}
+	steps := []hrana.Statement{hrana.SQL(takeLock), hrana.SQL(startLedger), hrana.SQL("DROP TABLE IF EXISTS " + doubtTable)}
 	for _, mark := range marks {
-		steps = append(steps, hrana.SQL(writeLedger, mark.Name, mark.Checksum))
+		steps = append(steps, hrana.SQL(writeAdopted, mark.Name, mark.Checksum))
 	}
 	return append(steps, hrana.SQL("COMMIT"))
 }
@@ -186,6 +191,11 @@ func checkUnclaimed(imported bool, firstColumn func(sql string) ([]string, error
 			return refusal(fmt.Sprintf("%s has migrated it (see its table %s)%s", leftAlone, name, advice))
 		}
 	}
+	if err == nil && !imported && len(tables) > 0 {
+		var marks []string
+		marks, err = firstColumn("SELECT name FROM sqlite_schema WHERE name = '" + doubtTable + "'")
+		imported = len(marks) > 0
+	}
 	if imported && len(tables) > 0 {
 		return refusal(leftAlone + " may have migrated it before its import" + advice)
 	}
@@ -259,10 +269,13 @@ func (m *Migrator) Admit(ctx context.Context, name string, f *disk.Temp, past cl
 		ledger, err := ledgerOf(file)
 		err = cmp.Or(err, file.Query(listTables, nil, func(*sqlite.Stmt) { tables++ }))
 		had = slices.Collect(maps.Keys(ledger))
-		if err != nil || past.AppliedThrough == "" && (ledger != nil || tables == 0 || past.Exported) {
+		if err != nil || past.AppliedThrough == "" && (ledger != nil || tables == 0 || past.Exported && !past.Unknown) {
 			return err
 		}
 		marks, err := m.marksFor(ctx, name, past.AppliedThrough)
+		if past.Unknown && past.AppliedThrough == "" && errors.Is(err, cluster.ErrInvalid) { // an export needs no flag
+			err = file.Query(markDoubt, nil, nil)
+		}
 		if pastUnknown = marks == nil; err != nil || pastUnknown || tables == 0 {
 			return err
 		}

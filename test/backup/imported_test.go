@@ -23,3 +23,25 @@ func TestAnImportIsStillLeftAloneAfterAnUndeleteAndARecovery(t *testing.T) {
 	s.wantRows("own", 1)
 	s.wantRows("acme", 0)
 }
+
+func TestAStateFromBeforeAnAdoptionIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	s, dir, file := newSite(t, 3), t.TempDir(), filepath.Join(t.TempDir(), "old.db")
+	s.create("own")
+	s.want(0, "", "db export own", file)
+	s.want(0, "", "db import acme", file)
+	s.start()
+	own, acme := s.bookmark("own"), s.bookmark("acme")
+	s.must(os.WriteFile(filepath.Join(dir, "1_row.sql"), []byte(insert), 0o600))
+	s.want(3, "left alone", "migrate", dir)
+	s.want(0, "", "db fork acme waiting --migrate")
+	s.wantRows("waiting", 0)
+	s.want(0, "", "migrate --applied-through 1", dir)
+	s.want(0, "", "db fork acme adopted --migrate --at", acme)
+	s.want(0, "", "db restore acme --migrate --at", acme)
+	s.want(0, "", "db restore own --migrate --at", own)
+	s.want(0, "", "migrate --applied-through 1", dir)
+	for name, rows := range map[string]int{"adopted": 0, "acme": 0, "own": 1} {
+		s.wantRows(name, rows)
+	}
+}

@@ -69,7 +69,7 @@ func TestAnImportRepeatsNoMigration(t *testing.T) {
 	o.want(0, line("db import b --applied-through 001_tables.sql", file), "Ran migration 002_cents")
 	o.want(0, line("db import c --json --applied-through none", file), `"001_tables": 1, "002_cents": 1`)
 	o.want(0, line("db import --applied-through 2", files), "Imported 1 database")
-	o.want(0, line("db import", early), "Ran migration 002_cents on 1 database")
+	o.want(0, line("db import", early), "left alone")
 
 	content, err := os.ReadFile(file)
 	must(t, err)
@@ -98,8 +98,8 @@ func TestAnImportRepeatsNoMigration(t *testing.T) {
 
 	const once, twice = "25000\n", "2500000\n"
 	o.wantAmounts(map[string]string{
-		"a": once, "old": once, "d": once, "f": once, "g": once,
-		"b": twice, "c": twice, "e": twice, "early": twice,
+		"a": once, "old": once, "d": once, "f": once, "g": once, "early": once,
+		"b": twice, "c": twice, "e": twice,
 	})
 }
 

@@ -285,7 +285,7 @@ func (b *Backup) createCopy(ctx context.Context, source string, c Copy, f *scrat
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
-	if err := f.migrate(ctx, b.o.Migrations, c, ""); err != nil {
+	if err := f.migrate(ctx, b.o.Migrations, source, c, ""); err != nil {
 		return err
 	}
 	if err := b.create(ctx, tenants.Ref{Name: c.Name, ID: c.freeID}, f, settings, founded); err != nil {

@@ -132,7 +132,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 			done = b.foresee(ctx, o, at, next.Mark)
 			return nil
 		}
-		if err := f.migrate(ctx, b.o.Migrations, o.Copy, next.Bookmark); err != nil {
+		if err := f.migrate(ctx, b.o.Migrations, o.Name, o.Copy, next.Bookmark); err != nil {
 			return err
 		}
 		done, err = b.overwrite(ctx, o, f, last, next)

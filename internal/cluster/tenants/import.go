@@ -13,14 +13,15 @@ import (
 // A Past is what the sender of a file says of the migrations that it has had.
 type Past struct {
 	AppliedThrough string // the last, or "none"
-	// Exported says that a cluster wrote the file, whose own record is therefore whole.
-	Exported bool
+	// Exported says that a cluster wrote the file, whose own record is therefore whole, unless it is Unknown: that
+	// cluster had imported it without a word of its past.
+	Exported, Unknown bool
 }
 
 // ParsePast reads a request's query.
 func ParsePast(query string) (Past, error) {
 	params, err := url.ParseQuery(query)
-	past := Past{params.Get("applied_through"), params.Get("exported") == "true"}
+	past := Past{params.Get("applied_through"), params.Get("exported") == "true", params.Get("past_unknown") == "true"}
 	if err != nil || params.Has("applied_through") && past.AppliedThrough == "" {
 		return past, fmt.Errorf("%w applied_through: name a migration, or say none", outcome.ErrInvalid)
 	}
@@ -35,6 +36,9 @@ func (p Past) Query() url.Values {
 	}
 	if p.Exported {
 		params.Set("exported", "true")
+	}
+	if p.Unknown {
+		params.Set("past_unknown", "true")
 	}
 	return params
 }
