@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -79,7 +80,7 @@ func openS3(u *url.URL) (Store, error) {
 	}
 	transport.DialContext = dialer(stall)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: newCredentials(), Secure: secure, Transport: onlyS3Denies{transport},
+		Creds: newCredentials(), Secure: secure, Transport: heedsRanges{onlyS3Denies{transport}},
 		Region:     cmp.Or(params.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		MaxRetries: 3, // callers try again later, and report the failure meanwhile
 	})
@@ -156,21 +157,29 @@ func (s *s3) Get(ctx context.Context, key string, offset, length int64) (io.Read
 	} else if offset > 0 {
 		o.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, _, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return http.NoBody, nil // as a file reads past its end
 	}
-	if err != nil || header.Get("Content-Range") != "" {
-		return body, explainS3(err)
+	return body, explainS3(err)
+}
+
+// heedsRanges cuts a range out of a whole object. HTTP lets a server or proxy answer with that, and 200.
+type heedsRanges struct{ http.RoundTripper }
+
+func (t heedsRanges) RoundTrip(q *http.Request) (*http.Response, error) {
+	answer, err := t.RoundTripper.RoundTrip(q)
+	if err != nil || answer.StatusCode != http.StatusOK || q.Header.Get("Range") == "" || answer.Header.Get("Content-Range") != "" {
+		return answer, err
 	}
-	// HTTP lets a server or proxy ignore a range.
-	if _, err := io.CopyN(io.Discard, body, offset); err != nil && err != io.EOF {
-		body.Close()
+	first, last := int64(0), int64(math.MaxInt64-1)
+	fmt.Sscanf(q.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+	if _, err := io.CopyN(io.Discard, answer.Body, first); err != nil && err != io.EOF {
+		answer.Body.Close()
 		return nil, err
-	} else if length == Rest {
-		return body, nil
 	}
-	return readCloser{io.LimitReader(body, length), body}, nil
+	answer.Body = readCloser{io.LimitReader(answer.Body, last-first+1), answer.Body}
+	return answer, nil
 }
 
 func (s *s3) List(ctx context.Context, prefix string) (items []Item, _ error) {

@@ -219,13 +219,18 @@ func TestUnfinishedUploadsAreDroppedByPrefix(t *testing.T) {
 
 func TestARangeIsRightThoughTheServerIgnoresIt(t *testing.T) {
 	storetest.Start(t) // for its credentials
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		if r.Header.Get("Range") == "bytes=6-7" { // which it heeds, and says so only by its status
+			w.WriteHeader(http.StatusPartialContent)
+			io.WriteString(w, "67")
+			return
+		}
 		io.WriteString(w, "0123456789")
 	}))
 	defer server.Close()
 	s := open(t, "s3://books?region=us-east-1&endpoint="+server.URL)
-	for want, r := range map[string][2]int64{"01": {0, 2}, "345": {3, 3}, "89": {8, Rest}, "": {12, 5}} {
+	for want, r := range map[string][2]int64{"01": {0, 2}, "345": {3, 3}, "67": {6, 2}, "89": {8, Rest}, "": {12, 5}} {
 		if got, err := get(t, s, "a", r[0], r[1]); err != nil || string(got) != want {
 			t.Errorf("range %v is %q: %v", r, got, err)
 		}
