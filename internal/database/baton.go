@@ -37,7 +37,8 @@ const (
 	needsSnapshot
 	firstSwitch    // of sqlite.Switches
 	ignoredKeysOff = firstSwitch << len(sqlite.SwitchNames)
-	knownFlags     = ignoredKeysOff<<1 - 1
+	missedKeysOff  = ignoredKeysOff << 1
+	knownFlags     = missedKeysOff<<1 - 1
 )
 
 var batonEncoding = base64.RawURLEncoding.Strict()
@@ -155,6 +156,9 @@ func (c *batonCodec) encode(s *stream, group uint64) []byte {
 	if s.session.IgnoredKeysOff {
 		flags |= ignoredKeysOff
 	}
+	if s.missedKeysOff {
+		flags |= missedKeysOff
+	}
 	if s.home != "" {
 		flags |= hasHome
 	}
@@ -223,6 +227,7 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 	s.session.ChoseForeignKeys = flags&choseForeignKeys != 0
 	s.session.DeferForeignKeys = flags&deferForeignKeys != 0
 	s.session.IgnoredKeysOff = flags&ignoredKeysOff != 0
+	s.missedKeysOff = flags&missedKeysOff != 0
 	s.session.Switches = sqlite.Switches(flags % ignoredKeysOff / firstSwitch)
 	s.step = step{txn: uint64(next()), number: uint64(next()), commitRow: next()}
 	s.ended, s.needsSnapshot = ending(next()), flags&needsSnapshot != 0

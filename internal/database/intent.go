@@ -29,6 +29,9 @@ type Intent struct {
 	unused         [len(sqlite.Settings)]position // of each that no statement follows
 	keysOff        bool                           // one of them turns foreign keys off
 	keysOffOutside bool                           // and does so outside a transaction
+	leavesKeysOff  bool                           // and no later one turns them on
+	likeDump       int                            // how many of them are those of dumpOpening
+	requests       int                            // that have any
 	storedRead     int                            // bytes of stored scripts
 }
 
@@ -130,7 +133,9 @@ func (s *stream) intent(p *hrana.Pipeline) Intent {
 			break
 		}
 		i.at.request = k + 1
+		before := i.Statements
 		i.addRequest(&ahead, r)
+		i.requests += min(i.Statements-before, 1)
 		ahead.followStore(r)
 	}
 	i.StandsAlone = !s.inTransaction() && !i.open

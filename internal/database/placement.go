@@ -75,6 +75,7 @@ func (x *executor) end() *transaction {
 		x.conn.Rollback()
 	}
 	x.stream.session, x.stream.step, x.stream.home = x.conn.Leave(), step{}, ""
+	x.stream.missedKeysOff = x.stream.missedKeysOff && x.stream.session.IgnoredKeysOff && !x.call.OldNodes
 	if x.stream.needsSnapshot = needsSnapshot; needsSnapshot {
 		x.stream.step.txn = rand.Uint64() | 1
 	} else {

@@ -243,8 +243,8 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 	first := r.first
 	r.first = step{}
 	response, txn, err := x.run(r.t, j, r.conn, conditions{source: r.snapshot, txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
-	if err == nil {
-		r.t.strayPragma.note(r.t.m, x.wordForOthers())
+	if word := x.wordForOthers(); word != sqlite.NoWord && err == nil {
+		r.t.strayPragma.note(r.t.m, j.strayKey(), word)
 	}
 	return response, txn, err
 }

@@ -34,6 +34,8 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{off + "SELECT 1|" + empty, refused},
 			{"BEGIN;" + off + "|" + empty, refused},
 			{off + "BEGIN|" + empty, refused},
+			{off + "|DROP TABLE p|" + empty, refused},
+			{off + "|BEGIN; DELETE FROM p WHERE id = 1; COMMIT", refused},
 			{off + "SELECT 1; PRAGMA legacy_alter_table = ON|!" + empty, refused},
 
 			{off + "BEGIN;" + off + empty + fill + "COMMIT", kept},
@@ -42,12 +44,12 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{"BEGIN;" + off + empty + fill + "DELETE FROM c; COMMIT", letsGo}, // as fixtures are loaded
 			{"BEGIN;" + off + on + empty + "COMMIT", letsGo},
 			{copies + empty + fill, letsGo},
+			{off + "|BEGIN;" + empty + "DELETE FROM c; COMMIT", letsGo},
 			{off + "|DELETE FROM c|" + empty, letsGo},
-			{off + "|DELETE FROM p WHERE id = 1", letsGo},
 			{off + "|" + on + empty, letsGo},
 			{off + "|" + on + "|!" + empty, letsGo},
-			{off + "|" + off + "UPDATE p SET name = 1|" + empty, letsGo},
-			{off + "|DROP TABLE p|" + empty, letsGo}, // as that error advises
+			{off + "|" + off + "UPDATE p SET name = 1;" + on + "|" + empty, letsGo},
+			{"BEGIN;" + off + "DELETE FROM p WHERE id = 1; COMMIT", letsGo}, // as in SQLite
 		} {
 			h := newFamily(t, action)
 			var got string

@@ -15,6 +15,7 @@ import (
 
 	stock "github.com/mattn/go-sqlite3"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -120,9 +121,7 @@ func compareWithStock(t *testing.T, seed uint64) {
 				call = append(call, "ROLLBACK")
 			}
 			call = append(call, "SELECT 1")
-			if slices.Contains(call, "PRAGMA foreign_keys = 0") { // or it may be taken to be meant for other streams
-				call = append(call, "PRAGMA foreign_keys = 1")
-			}
+			w.call.Token.Digest = auth.Digest(n + 1) // it is another client
 			w.call.Key, call = fmt.Sprint(n), append(call, closeStream)
 		}
 		if writer == nil && rng.IntN(30) == 0 {

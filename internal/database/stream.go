@@ -42,6 +42,8 @@ type stream struct {
 	onSocket    bool
 	client      Client
 	onCursor    bool
+	// missedKeysOff says that its last PRAGMA foreign_keys was an OFF that was refused.
+	missedKeysOff bool
 	// needsSnapshot says that its transaction is read-only, and has had no statement. Until the first
 	// gives it a snapshot it has seen nothing, and so lives in the baton alone.
 	needsSnapshot bool

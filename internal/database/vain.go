@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -20,7 +21,7 @@ var ErrBeginsInVain = &sqlite.Error{Code: "SQLITE_MISUSE",
 
 func errSetsInVain(setting sqlite.Setting) error {
 	return &sqlite.Error{Code: ErrBeginsInVain.Code, Message: fmt.Sprintf(
-		"%s would end with its stream, before the statements that it is meant for. Send them together in one script, or "+
+		"%s would end with its stream, before the statements that it is meant for. Send them together in one script that ends by taking it back, or "+
 			`use migrate() of @libsql/client; give drizzle-kit dialect "turso": see Upgrade steps in CHANGELOG.md`, setting)}
 }
 
@@ -36,9 +37,19 @@ func MarkLast(body []byte, last bool) []byte {
 }
 
 // Lingers reports whether the call leaves its stream something that only a later call could use.
-func (i Intent) Lingers() bool { return i.Opens || i.unused != [len(i.unused)]position{} }
+func (i Intent) Lingers() bool {
+	return i.Opens || i.leavesKeysOff || i.unused != [len(i.unused)]position{}
+}
+
+// dumpOpening is how sqlite3 begins a dump. The application has not written that PRAGMA, which is for the dump alone.
+var dumpOpening = [...]string{"PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION", "CREATE TABLE"}
+
+func (i Intent) isDump() bool { return i.likeDump == len(dumpOpening) }
 
 func (i *Intent) followSettings(verb sqlite.Verb, head []byte) {
+	if i.Statements <= len(dumpOpening) && bytes.HasPrefix(head, []byte(dumpOpening[i.Statements-1])) {
+		i.likeDump++
+	}
 	if verb != sqlite.Other && i.unused == [len(i.unused)]position{} {
 		return
 	}
@@ -46,12 +57,15 @@ func (i *Intent) followSettings(verb sqlite.Verb, head []byte) {
 		switch setting.BearingOf(verb, head) {
 		case sqlite.Sets:
 			if setting == sqlite.ForeignKeysOff {
-				i.keysOff, i.keysOffOutside = true, i.keysOffOutside || !i.open
+				i.keysOff, i.leavesKeysOff, i.keysOffOutside = true, true, i.keysOffOutside || !i.open
 			}
 			if !i.open || !i.MayChange { // amid a transaction's work it is meant for no later one
 				i.unused[n] = i.at
 			}
-		case sqlite.Settles:
+		case sqlite.TakesBack:
+			i.leavesKeysOff = i.leavesKeysOff && setting != sqlite.ForeignKeysOff
+			fallthrough
+		case sqlite.MayUse:
 			i.unused[n] = position{}
 		}
 	}

@@ -100,16 +100,6 @@ func TestOldNodesCanStillBeAskedAboutATransactionInDoubt(t *testing.T) {
 	}
 }
 
-func TestAPragmaThatOneCallHasUsedIsNotMissedByTheNext(t *testing.T) {
-	h := newFamily(t, "CASCADE")
-	h.expect("ok ok", sequence("PRAGMA foreign_keys = OFF; UPDATE p SET name = 'b'"), closeStream)
-	var broken error
-	if c := h.client(); c.read(c.send("DELETE FROM p", "SELECT count(*) FROM c")) == "ok 0" {
-		broken = errors.New("the children are gone")
-	}
-	knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
-}
-
 func TestARefillThatIgnoresTheRefusalOfItsPragmaKeepsTheChildren(t *testing.T) {
 	for _, from := range []Client{GoDriver, Native, Serverless} {
 		h := newFamily(t, "CASCADE")
@@ -120,17 +110,6 @@ func TestARefillThatIgnoresTheRefusalOfItsPragmaKeepsTheChildren(t *testing.T) {
 		}
 		h.expect("1 ok ok 0", "SELECT count(*) FROM c", "PRAGMA foreign_keys = ON", "DELETE FROM p", "SELECT count(*) FROM c")
 	}
-}
-
-func TestADeletionOfSomeRowsAfterARefusedPragmaKeepsTheChildren(t *testing.T) {
-	h := newFamily(t, "CASCADE")
-	c := h.client()
-	c.expectFrom(GoDriver, "SQLITE_MISUSE", "PRAGMA foreign_keys = OFF")
-	var broken error
-	if c.read(c.send("DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")) == "ok 0" {
-		broken = errors.New("the children are gone")
-	}
-	knownbug.Expect(t, "pragma-that-was-used-ends-with-its-stream", broken)
 }
 
 func TestNoWriteJoinsAScriptWithoutItsCommit(t *testing.T) {

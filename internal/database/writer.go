@@ -157,9 +157,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		j.recorded = err == nil
 	}
 	if word != sqlite.NoWord && err == nil {
-		if t.strayPragma.note(t.m, word); txn == nil && !x.refusedInTransaction() && t.leadership.Admit(true) == nil && writeRefusal == nil {
-			err = t.keys.recordPragma(word)
-		}
+		err = t.keepWord(x, word, txn == nil && writeRefusal == nil)
 	}
 	large := t.large.wrote()
 	if large && err == nil {

@@ -167,14 +167,14 @@ func TestAlterColumnAgreesWithACopy(t *testing.T) {
 	}
 }
 
-func TestDropTableCascadesOnlyIfTheSessionAskedForForeignKeys(t *testing.T) {
+func TestDropTableNeverCascades(t *testing.T) {
 	const drop, left = "DROP TABLE p", "SELECT count(p) FROM c"
 	for _, action := range []string{"CASCADE", "SET NULL"} {
 		for _, c := range []struct{ sql, want, left string }{
 			{drop, "SQLITE_CONSTRAINT", "1"},
 			{"BEGIN; PRAGMA foreign_keys = OFF;" + drop, "SQLITE_CONSTRAINT", "1"},
 			{"PRAGMA foreign_keys = OFF;" + drop, "", "1"},
-			{"PRAGMA foreign_keys = ON;" + drop, "", "0"},
+			{"PRAGMA foreign_keys = ON;" + drop, "SQLITE_CONSTRAINT", "1"},
 			{"DELETE FROM c;" + drop, "", "0"},
 			{"EXPLAIN QUERY PLAN DROP TABLE c", "", "1"},
 			{"CREATE TABLE __new_p(id);" + drop + "; PRAGMA foreign_keys", "1", "1"},

@@ -1,8 +1,6 @@
 package sqlite
 
 import (
-	"slices"
-
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
@@ -18,9 +16,6 @@ func (s *Stmt) define(args []Value) (bool, error) {
 	case s.altered != "":
 		return false, checks.AlterTable(s.altered, s.run)
 	case s.created != "":
-		if err := c.noteCreation(s.sql); err != nil {
-			return false, err
-		}
 		if readsStale, err := checks.CheckCreation(s.created, s.sql); err != nil {
 			return false, err
 		} else if readsStale {
@@ -51,9 +46,8 @@ func (s *Stmt) dropTable() error {
 		if err := s.watch(); err != nil { // the rows of its children may change
 			return err
 		}
-		restore, err := c.Schema().GuardDrop(s.dropped, c.chosen)
+		restore, err := c.Schema().GuardDrop(s.dropped, c.chosen && c.access == System)
 		if err != nil {
-			c.refill.word, c.refill.wordAfter = KeysOn, 0 // as the error tells it
 			return err
 		}
 		defer restore()
@@ -65,17 +59,6 @@ func (s *Stmt) dropTable() error {
 		}
 	}
 	return s.run()
-}
-
-// noteCreation ends the session's choice if the statement may begin a rebuild: see schema/drop.go. A
-// migration is exempt, since its whole file has been searched for rebuilds.
-func (c *Conn) noteCreation(sql string) error {
-	if !c.chosen || c.access == System || !slices.Contains(Outline(sql, 2), "TABLE") {
-		return nil
-	}
-	filled, err := c.Schema().HasChildRows()
-	c.chosen = !filled
-	return err
 }
 
 // dropNothing names a table that nobody can make.

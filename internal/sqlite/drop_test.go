@@ -83,7 +83,7 @@ func TestNoRebuildReachesTheChildren(t *testing.T) {
 	}
 }
 
-func TestADropThatIsAskedForStillCascades(t *testing.T) {
+func TestOnlyAnEarlierMigrationsDropCascades(t *testing.T) {
 	const on = "PRAGMA foreign_keys = ON;"
 	for _, script := range []string{
 		on + "DROP TABLE p",
@@ -93,17 +93,21 @@ func TestADropThatIsAskedForStillCascades(t *testing.T) {
 		"CREATE TABLE y(a REFERENCES c ON DELETE CASCADE); INSERT INTO y VALUES (1);" + on + "DROP TABLE p",
 		"CREATE TABLE y(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO y DEFAULT VALUES;" +
 			"DELETE FROM y; ANALYZE;" + on + "DROP TABLE p",
-		"DELETE FROM p | DROP TABLE p",
 	} {
 		c := family(t, "CASCADE")
+		if got := inSessions(c, script); got != result.CodeConstraint {
+			t.Errorf("a client's %s: %q", script, got)
+		}
+		expect(t, c, "SELECT count(*) FROM c", "1")
+		expect(t, c, "DELETE FROM p; DROP TABLE p; SELECT count(*) FROM c", "0")
+
+		c = family(t, "CASCADE")
+		c.SetAccess(System)
 		if got := inSessions(c, script); got != "" {
 			t.Errorf("%s: %s", script, got)
 		}
 		expect(t, c, "SELECT count(*) FROM c", "0")
 	}
-	expect(t, open(t, new(memFile)), on+`CREATE TABLE p(id INTEGER PRIMARY KEY);
-		CREATE TABLE c(id REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1);
-		INSERT INTO c VALUES (1); DROP TABLE p; SELECT count(*) FROM c`, "0")
 }
 
 func TestAToolThatDropsUnknownTablesPassesOverReservedOnes(t *testing.T) {

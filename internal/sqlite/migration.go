@@ -3,9 +3,7 @@ package sqlite
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"maps"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
@@ -128,13 +126,13 @@ func atLine(err error, line int) error {
 
 func (c migrating) runStep(step Step) (err error) {
 	if step.Actions == SkipActions {
-		return c.exec(step.SQL, false)
+		return execWithKeys(c.Conn, step.SQL, nil, false)
 	}
 	mayAct, err := c.Schema().MaySetOffAction(step.SQL)
 	if err != nil {
 		return err
 	} else if !mayAct {
-		return c.exec(step.SQL, !step.Defers)
+		return execWithKeys(c.Conn, step.SQL, nil, !step.Defers)
 	}
 	deferred, err := c.number("PRAGMA defer_foreign_keys")
 	if err == nil && step.Defers && deferred == 0 {
@@ -149,55 +147,10 @@ func (c migrating) runStep(step Step) (err error) {
 	case err != nil:
 		return err
 	case step.Actions == RunActions:
-		return c.exec(step.SQL, true)
+		return execWithKeys(c.Conn, step.SQL, nil, true)
 	}
-	return c.execEitherWay(step.SQL)
-}
-
-func (c migrating) exec(sql string, foreignKeys bool) error {
-	defer c.setOption(enforceForeignKeys, foreignKeys)()
-	s, err := c.compileOnly([]byte(sql))
-	if err != nil {
-		return err
-	}
-	return s.Exec()
-}
-
-var errIndirect = errors.New("the statement has changed rows that it does not name")
-
-// execEitherWay runs a statement, and fails unless it does the same with foreign keys on and off.
-// SQLite counts an action's rows together with those of triggers, so if there are any it runs both ways.
-func (c migrating) execEitherWay(sql string) error {
-	rowid, changes := c.c.last_rowid, c.c.changes
-	var rows int64
-	counting := func(foreignKeys bool) error {
-		before := c.c.total_changes
-		err := c.exec(sql, foreignKeys)
-		rows = int64(c.c.total_changes - before)
-		return err
-	}
-	var withKeys schema.References
-	err := c.atomically(func() (err error) {
-		total := c.c.total_changes
-		if err := counting(true); err != nil || rows == c.Changes() {
-			return err
-		}
-		withKeys, err = c.Schema().References(sql)
-		c.c.last_rowid, c.c.changes, c.c.total_changes = rowid, changes, total
-		return cmp.Or(err, errIndirect)
-	})
-	if err != errIndirect {
-		return err
-	} else if c.Autocommit() {
-		return cmp.Or(c.fault, error(errRolledBack))
-	}
-	rowsWithKeys := rows
-	if err := counting(false); err != nil {
-		return err
-	}
-	without, err := c.Schema().References(sql)
-	if err == nil && (rows != rowsWithKeys || !maps.Equal(withKeys, without)) {
-		return schema.UnaskedActionIn(c.Schema(), sql)
+	if err = execEitherWay(c.Conn, step.SQL, nil); err == errActs {
+		return schema.UnaskedActionIn(c.Schema(), step.SQL, schema.UnaskedAction)
 	}
 	return err
 }

@@ -198,6 +198,9 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			s.verb = Other
 		}
 	}
+	if s.verb == Change && c.guard.targets > 1 {
+		s.mayAct, s.sql = true, string(sql)
+	}
 	return s, rest, nil
 }
 

@@ -7,35 +7,42 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// A table can also be rebuilt in place: PRAGMA foreign_keys = OFF, DELETE, INSERT. That PRAGMA does
-// nothing inside a transaction, or for another stream. So while a client takes foreign keys to be off and
-// they are on, nothing commits that has emptied a table and so cost another its rows. A transaction is
-// judged at its end, since it may go on to empty the children too. See journal/decisions/changing-tables.md.
+// A client may take foreign keys to be off while they are on. How far that is held against it depends on why:
+//
+//   - Flotilla has refused its OFF, or dropped it with a stream. On a file no action of a foreign key would run, so
+//     none does here: the statement is refused.
+//   - SQLite itself would have lost that OFF, as inside a transaction. Actions then run as they do on a file, but not
+//     for a refill, which empties a table to fill it again.
+//
+// A transaction that empties a table is judged at its end, since it may go on to empty the children too.
+// See journal/decisions/changing-tables.md.
 
-// A KeysWord is the last that a session has said, or been told, of foreign keys since Enter.
+// A KeysWord is the last that a client has said of foreign keys. The values are stored.
 type KeysWord uint8
 
 // The words.
 const (
-	NoWord KeysWord = iota
-	KeysOff
+	NoWord     KeysWord = iota
+	KeysMissed          // an OFF that Flotilla has refused or dropped
 	KeysOn
+	KeysOff
 )
 
 type refillGuard struct {
-	word      KeysWord
-	wordAfter uint64 // it counts for others once there have been so many commits
-	ignored   bool   // see Session.IgnoredKeysOff
-	elsewhere Elsewhere
-	stakes    []schema.Stake // that the open transaction must keep
-	loss      *Error         // why its commit is refused
+	word       KeysWord // since Enter
+	wordAfter  uint64   // it counts for others once there have been so many commits
+	ignored    bool     // see Session.IgnoredKeysOff
+	rehearsing bool
+	elsewhere  Elsewhere
+	stakes     []schema.Stake // that the open transaction must keep
+	loss       *Error         // why its commit is refused
 }
 
-// Elsewhere knows of a database's other sessions.
+// Elsewhere knows of a client's earlier calls.
 type Elsewhere interface {
-	// KeysOffElsewhere reports whether the client may take foreign keys to be off for the PRAGMA of one
-	// of those. It must not use the connection.
-	KeysOffElsewhere() (bool, error)
+	// StrayWord returns KeysMissed or KeysOff if the client has left one standing, and otherwise NoWord. It must not
+	// use the connection.
+	StrayWord() (KeysWord, error)
 }
 
 // Refills is how the owner of a connection speaks with its guard.
@@ -56,7 +63,7 @@ func (r Refills) KeysWord() KeysWord {
 }
 
 // MissKeysOff tells of a PRAGMA foreign_keys = OFF that was refused. Its client may go on regardless.
-func (r Refills) MissKeysOff() { r.c.refill.ignored = true }
+func (r Refills) MissKeysOff() { r.c.refill.ignored, r.c.refill.word, r.c.chosen = true, NoWord, false }
 
 // hear takes the argument of PRAGMA foreign_keys as SQLite does.
 func (g *refillGuard) hear(c *Conn, argument string) {
@@ -75,39 +82,56 @@ func (g *refillGuard) giveUp(table string) {
 	g.stakes = slices.DeleteFunc(g.stakes, func(s schema.Stake) bool { return sqltext.SameName(s.Child, table) })
 }
 
-// admit comes before a removal runs.
-func (g *refillGuard) admit(c *Conn, r schema.Removal) error {
-	if r.All {
+// admit comes before a statement changes rows.
+func (g *refillGuard) admit(s *Stmt, args []Value) error {
+	c, r := s.conn, s.removal
+	if g.rehearsing {
+		return nil
+	} else if r.All {
 		g.giveUp(r.Table)
 	}
-	if suspect, err := g.suspects(c, r); !suspect {
+	if !s.mayAct || c.access == System || !c.option(enforceForeignKeys) {
+		return nil
+	}
+	var err error
+	word, refills := NoWord, r.All
+	if !c.chosen && g.word != KeysOn && g.elsewhere != nil {
+		word, err = g.elsewhere.StrayWord()
+	}
+	if err == nil && !refills && g.ignored && word != KeysMissed {
+		refills, err = c.Schema().ReadsCopy(r)
+	}
+	if err != nil || word == NoWord && !g.ignored {
 		return err
 	}
-	stakes, err := c.Schema().Stakes(r.Table)
+	if refills {
+		if staked, err := g.stake(c, r.Table); staked || err != nil {
+			return err
+		}
+	}
+	if word != KeysMissed {
+		return nil
+	}
+	g.rehearsing = true
+	defer func() { g.rehearsing = false }()
+	if acts, err := wouldAct(c, s.sql, args); !acts || err != nil {
+		return err
+	}
+	return schema.UnaskedActionIn(c.Schema(), s.sql, schema.UnexpectedAction)
+}
+
+// stake has the transaction keep the children of a table that is about to be emptied, and reports whether there are any.
+func (g *refillGuard) stake(c *Conn, table string) (bool, error) {
+	stakes, err := c.Schema().Stakes(table)
 	if len(stakes) > 0 && c.Autocommit() {
-		return stakes[0].Loss()
+		return true, stakes[0].Loss()
 	}
 	for _, s := range stakes {
 		if !slices.ContainsFunc(g.stakes, s.SameKey) {
 			g.stakes = append(g.stakes, s)
 		}
 	}
-	return err
-}
-
-// suspects reports whether a removal seems to be a refill's, whose client takes foreign keys to be off.
-func (g *refillGuard) suspects(c *Conn, r schema.Removal) (bool, error) {
-	switch {
-	case !g.ignored && !r.All, c.access == System, !c.option(enforceForeignKeys):
-		return false, nil
-	case !r.All:
-		return c.Schema().ReadsCopy(r)
-	case g.ignored:
-		return true, nil
-	case c.chosen || g.word == KeysOn || g.elsewhere == nil:
-		return false, nil
-	}
-	return g.elsewhere.KeysOffElsewhere()
+	return len(stakes) > 0, err
 }
 
 // end runs a statement that may commit a transaction which has stakes.

@@ -58,6 +58,7 @@ type sighting struct {
 	asksVersion bool            // see dataVersionRefusal
 	writes      []string        // the tenant's tables that it inserts into or updates, by triggers and keys too
 	revisits    []string        // the tables that its triggers read, update or delete from
+	targets     int             // how many tables or columns it writes outside triggers, which the actions of keys add to
 	suspects    []string        // see admitRead
 	within      map[string]bool // the triggers and views whose SQL it has
 	instead     string          // the SQL that answers this PRAGMA
@@ -111,6 +112,10 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema, trigger *C.char) 
 func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 	name := C.GoString(arg1)
 	switch action {
+	case C.SQLITE_INSERT, C.SQLITE_UPDATE, C.SQLITE_DELETE:
+		if !inTrigger {
+			c.guard.targets++
+		}
 	case C.SQLITE_ALTER_TABLE:
 		c.guard.altered = C.GoString(arg2)
 	case C.SQLITE_CREATE_INDEX:

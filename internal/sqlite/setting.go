@@ -36,7 +36,8 @@ type Bearing uint8
 const (
 	NoBearing Bearing = iota
 	Sets
-	Settles // it takes the setting back, or may be what that was meant for
+	TakesBack
+	MayUse // it may be what the setting was meant for
 )
 
 // BearingOf goes by a statement's first words.
@@ -46,7 +47,7 @@ func (s Setting) BearingOf(verb Verb, sql []byte) Bearing {
 	case w.Ended() || verb == Commit || verb == Rollback, s.name == "foreign_keys" && w.Take("CREATE"):
 		return NoBearing
 	case !w.Take("PRAGMA"):
-		return Settles
+		return MayUse
 	}
 	name := w.Name()
 	if w.TakeByte('.') {
@@ -58,7 +59,7 @@ func (s Setting) BearingOf(verb Verb, sql []byte) Bearing {
 	if w.TakeByte('+'); isTrue(w.Name()) == s.on {
 		return Sets
 	}
-	return Settles
+	return TakesBack
 }
 
 // isTrue takes the argument of a PRAGMA as SQLite does, which keeps the low byte of a number.

@@ -44,7 +44,7 @@ type Stmt struct {
 	conn         *Conn
 	s            *C.sqlite3_stmt // see handle
 	reopened     int             // the connection's count when s was compiled
-	sql          string          // if it is cached or a setting, or has created
+	sql          string          // if it is cached or a setting, or has created or mayAct
 	savepoint    string          // the name, of a Savepoint, as it was written
 	dropped      string          // the table, of a DROP TABLE
 	altered      string          // the table, of one of SQLite's own ALTER TABLEs
@@ -64,6 +64,7 @@ type Stmt struct {
 	readOnly     bool
 	rollsBack    bool // on purpose
 	counts       bool // see counters.go
+	mayAct       bool // it may have the action of a foreign key
 	system       bool
 	private      bool // compiled by QueryPrivate
 	cached       bool
@@ -135,13 +136,11 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		}
 	case Change:
 		s.changing, s.changesBefore = !s.system, s.TotalChanges()
-		if err := s.watch(); err != nil {
+		if err := c.refill.admit(s, args); err != nil {
 			return false, err
 		}
-		if s.removal.Table != "" {
-			if err := c.refill.admit(c, s.removal); err != nil {
-				return false, err
-			}
+		if err := s.watch(); err != nil {
+			return false, err
 		}
 		if s.counts {
 			if err := c.adoptChanges(c.Changes()); err != nil {

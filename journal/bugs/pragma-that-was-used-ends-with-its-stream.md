@@ -1,15 +1,21 @@
-# A PRAGMA that one call has used is gone for the next
+# A PRAGMA that one call had used was gone for the next
 
-Status: open
+Status: fixed
 
-**Found** while fixing [the PRAGMA that is sent by itself](refill-after-a-missed-pragma-empties-children.md).
+**Found** while fixing [the PRAGMA that is sent by itself](refill-after-a-missed-pragma-empties-children.md), and by the reviewer of that fix.
 
-**How it shows.** One script turns foreign keys off and writes. A later call deletes parents, counts on that PRAGMA, and cascades. So it did in 0.1.0.
+**How it showed.** One script turned foreign keys off and wrote. A later call deleted parents, counted on that PRAGMA, and cascaded.
+So did a `DELETE` with a condition after a refusal of the PRAGMA that the program ignored, even on a Go `sql.Conn`, where 0.1.0 had kept the children.
+And a client's `DROP TABLE` still cascaded after `PRAGMA foreign_keys = ON`.
 
-**Cause.** The client has ended the stream in between. The first call is also how every dump is loaded, and the second how every cascade is asked for, so neither can be refused.
+**Cause.** The library had ended the stream in between. The guard went by the shape of the later statement, and a script that used the PRAGMA disarmed it.
 
-**If the PRAGMA was refused, and the program goes on regardless,** its `DELETE` of all rows is refused too, but one with a condition cascades, as a `REPLACE` can.
-That is a regression where the stream happened to last in 0.1.0, as on a Go `sql.Conn` whose first statement is the PRAGMA.
-A node cannot tell that stream from a pooled one, whose next user counts on the cascade. Left to try: a flag in the baton that refuses every action of a foreign key on that stream.
+**Fix.** After an `OFF` that Flotilla has refused, or dropped with a stream that the application does not know of, no action of a foreign key runs for that token until it sends `ON`.
+A statement that may set one off is first run and undone, with the test that migrations get, so its shape does not matter. A client's `DROP TABLE` never cascades.
+[The decision](../decisions/changing-tables.md#one-rule-for-an-off-that-is-missed) says why the database must remember that, and for how long.
 
-**Test.** `TestAPragmaThatOneCallHasUsedIsNotMissedByTheNext` and `TestADeletionOfSomeRowsAfterARefusedPragmaKeepsTheChildren`, which are expected to fail.
+**Test.** `TestNoActionRunsForAClientWhosePragmaWasRefusedOrDropped`, `TestAStreamWhosePragmaWasRefusedNeedsItsOwnOn` and `TestOnlyAnEarlierMigrationsDropCascades`.
+`TestActionsRunForAClientThatCannotTakeForeignKeysToBeOff` has the sound uses.
+
+**Cost.** A script that leaves foreign keys off has that token's cascades refused for ten minutes, unless `ON` follows. Meanwhile a statement that may set one off runs two or three times.
+The first `UPDATE` of several columns, upsert or deletion of a parent on a database's connection reads the index of its keys. None of that was timed.

@@ -18,4 +18,4 @@ Outside a transaction, `DROP TABLE` fails if a `__new_` copy from an earlier cal
 
 **Test.** `TestAPragmaThatWouldEndUnusedIsRefused`, `TestARefillThatIgnoresTheRefusalOfItsPragmaKeepsTheChildren`, `TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren`, `TestARebuildInSeveralCallsLosesNoWrite` and `drizzle-kit.test.js`.
 
-**Cost.** drizzle-kit needs `dialect: "turso"` to rebuild a table. For ten minutes after a refused `OFF`, a `DELETE` of all rows that is meant to cascade needs `PRAGMA foreign_keys = ON` first. The drop of a copied table reads both tables. A program that uses the PRAGMA in one call, and counts on it in the next, is not noticed.
+**Cost.** drizzle-kit needs `dialect: "turso"` to rebuild a table. For ten minutes after a refused `OFF`, a `DELETE` of all rows that is meant to cascade needs `PRAGMA foreign_keys = ON` first. The drop of a copied table reads both tables. [A later fix](pragma-that-was-used-ends-with-its-stream.md) widens that to every action.

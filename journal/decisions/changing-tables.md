@@ -1,9 +1,9 @@
 # Changing a table
 
-Since this was written, a stray PRAGMA is [refused as well as remembered](../bugs/refill-after-a-missed-pragma-empties-children.md).
+Since most of this was written, a stray PRAGMA is [refused as well as remembered](../bugs/refill-after-a-missed-pragma-empties-children.md), under [one rule](#one-rule-for-an-off-that-is-missed).
 
 libSQL's `ALTER COLUMN` edits the table's definition in place, and then converts and checks its rows.
-`DROP TABLE` changes another table's rows only if its own stream has asked for that, and it cannot be part of a rebuild.
+`DROP TABLE` changes no other table's rows. Only migrations that 0.1.0 accepted still follow the earlier rules below.
 Our own tables are named `libsql_flotilla_*`, which drizzle-kit leaves alone.
 
 ## The rows that were lost
@@ -93,6 +93,22 @@ One inside a transaction counts only if that commits: at first a call that was r
 
 **Cost.** For those minutes another client's `DELETE` of a whole parent is refused too, unless its stream has said `ON`.
 **What remains** cannot be told from a sound program: a `DELETE` with a condition that reads no copy, or is on another stream, and a refill whose `OFF` has expired or was taken back by another client's `ON`.
+
+## One rule for an OFF that is missed
+
+On a file, no action runs between `OFF` and `ON`. So none runs here either, if it is Flotilla that has lost the `OFF`. The shapes above remain only where actions are documented to run:
+after an `OFF` inside a transaction, at the head of a dump, or on a stream that the application closes itself.
+
+| Option | Outcome |
+|---|---|
+| Only refuse the PRAGMA, and remember nothing | Tried. A program that catches the refusal lost rows that 0.1.0 kept. Its next call has no baton, and the bytes of a cascade that is meant, so only the database can know |
+| Also refuse every script that leaves the `OFF` standing | No dump could be loaded, and it does nothing for that program |
+| A flag in the baton | Kept, but it serves only a stream that lasts |
+| Refuse every client's actions | One script of an operator's would stop the application's deletions |
+| Refuse them after an `OFF` inside a transaction too | SQLite cascades there, and the comparisons with it hold Flotilla to that |
+| **Refuse the actions of the same token** | Chosen. A client object has one token, and the PRAGMA would not have reached beyond it |
+
+No node sees a program end, so the note must expire, or its successors would be refused for good. It lasts as long as an idempotency key. A program that counts on its `OFF` for longer, or under another token, is not noticed.
 
 ## ALTER COLUMN
 

@@ -14,10 +14,8 @@ import (
 // way to rebuild a table turns them off first, but that PRAGMA often misses the drop: it goes on
 // another stream, SQLite ignores it in a transaction, or a tool has already put the default back.
 //
-// A drop therefore reaches other tables only if it was asked for, and cannot be part of a rebuild:
-//   - The session has set foreign_keys to ON while they were on, which has no other effect.
-//   - It has made no table since, while there were rows to lose.
-//   - No other table may be a copy of it, as one that another session has made: see copies.go.
+// A drop therefore never reaches other tables, but in a migration that release 0.1.0 has accepted: there it
+// does after PRAGMA foreign_keys = ON, unless another table may be its copy. See copies.go.
 //
 // See journal/decisions/changing-tables.md.
 
@@ -25,7 +23,7 @@ import (
 const rebuildPrefix = "__new_"
 
 // GuardDrop fails, or sets the connection up so that the drop changes only what it may.
-// chosen says that the session has asked for foreign keys.
+// chosen says that such a migration has asked for foreign keys.
 func (c DB) GuardDrop(table string, chosen bool) (restore func(), _ error) {
 	switch rebuilt, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, rebuildPrefix+table); {
 	case err != nil:
@@ -50,22 +48,12 @@ func (c DB) GuardDrop(table string, chosen bool) (restore func(), _ error) {
 	return c.SetOption(FireTriggers, false), nil
 }
 
-// HasChildRows reports whether any table has rows that a drop might reach.
-func (c DB) HasChildRows() (filled bool, _ error) {
-	var children []string
-	err := c.Query(`SELECT name FROM sqlite_schema WHERE rootpage > 0
-		AND sql LIKE '%REFERENCES%ON%'`, func(row result.Row) { children = append(children, row.Text(0)) })
-	for i := 0; err == nil && !filled && i < len(children); i++ {
-		filled, err = c.exists("SELECT 1 FROM main." + sqltext.Quoted(children[i]))
-	}
-	return filled, err
-}
-
 // wouldCascade has advice that needs no stream, since some clients keep none between calls.
 const wouldCascade = "dropping %[1]s would %[2]s the rows of %[3]s that refer to it. To keep them " +
 	"in a rebuild, leave the old table its name and call the new one " + rebuildPrefix + "NAME, or " +
-	"send the whole rebuild in one call, with PRAGMA foreign_keys = OFF ahead of any BEGIN (in Knex, " +
-	"give the migration transaction: false). To let them go, run DELETE FROM %[1]s first"
+	"send the whole rebuild in one call, with PRAGMA foreign_keys = OFF ahead of any BEGIN and ON at its end (in Knex, " +
+	"give the migration transaction: false). To let them go, run DELETE FROM %[1]s first: " +
+	"see Upgrade steps in CHANGELOG.md"
 
 // checkDrop fails if dropping a table would delete or change another's rows. With a virtual table
 // go those that hold its data.

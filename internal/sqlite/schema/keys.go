@@ -90,13 +90,13 @@ func (c DB) References(sql string) (References, error) {
 }
 
 // UnaskedActionIn is the error for a statement that has set off an action.
-func UnaskedActionIn(c DB, sql string) error {
+func UnaskedActionIn(c DB, sql string, refusal func(key string) error) error {
 	keys, err := actingKeysIn(c, sql, true)
 	var names []string
 	for _, k := range keys[:min(len(keys), 3)] {
 		names = append(names, k.String())
 	}
-	return cmp.Or(err, UnaskedAction(strings.Join(names, " or ")))
+	return cmp.Or(err, refusal(strings.Join(names, " or ")))
 }
 
 // UnaskedAction is the error for a migration that has not said what becomes of a key's action.

@@ -93,13 +93,20 @@ func (c DB) Kept(s Stake) bool {
 	return err == nil && rows >= s.rows
 }
 
-// Loss is the error for emptying the parent, if its client takes foreign keys to be off.
+// keysAreOn ends the refusals for a client that may take foreign keys to be off.
+const keysAreOn = ", since PRAGMA foreign_keys = OFF has no effect inside a transaction, after its stream has ended, or if " +
+	"refused. To keep the children, send it in the same call, ahead of any BEGIN. To let them go, send PRAGMA foreign_keys = ON " +
+	"first: see Upgrade steps in CHANGELOG.md"
+
+// Loss is the error for emptying the parent.
 func (s Stake) Loss() *result.Error {
 	return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf(
-		"emptying %[1]s would %[2]s the rows of %[3]s that refer to it, since PRAGMA foreign_keys = OFF has "+
-			"no effect inside a transaction, on another stream, or if refused. To keep them, send it in the same call, ahead "+
-			"of any BEGIN. To let them go, empty %[3]s first, or send PRAGMA foreign_keys = ON first",
-		s.key.parent, s.key.onDelete, s.Child)}
+		"emptying %s would %s the rows of %s that refer to it"+keysAreOn, s.key.parent, s.key.onDelete, s.Child)}
+}
+
+// UnexpectedAction is the error for any other statement of such a client.
+func UnexpectedAction(key string) error {
+	return &result.Error{Code: result.CodeConstraint, Message: "this would set off the action of " + key + keysAreOn}
 }
 
 // ReadsCopy reports whether one of a removal's sources has most of its table's columns, and one of its keys.

@@ -71,7 +71,7 @@ test("the guard's advice works for the native client, which forgets a PRAGMA", a
   assert.throws(() => db.exec("PRAGMA foreign_keys = OFF"), /in one script/);
   assert.throws(() => db.pragma("foreign_keys = OFF"), /in one script/);
   assert.throws(() => oneByOne(rebuild("x")), /in one call/);
-  db.exec(["PRAGMA foreign_keys = OFF", "BEGIN", ...rebuild("x"), "COMMIT"].join(";"));
+  db.exec(["PRAGMA foreign_keys = OFF", "BEGIN", ...rebuild("x"), "COMMIT", "PRAGMA foreign_keys = ON"].join(";"));
   oneByOne(rebuild("__new_p"));
   assert.deepEqual(children(), [{ p: 1, q: 1 }]);
   oneByOne(["DELETE FROM p", "DROP TABLE p"]);

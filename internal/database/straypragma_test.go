@@ -1,0 +1,76 @@
+package database
+
+import (
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const keysOff, keysOn = "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON"
+
+func TestNoActionRunsForAClientWhosePragmaWasRefusedOrDropped(t *testing.T) {
+	used := sequence(keysOff + "; UPDATE p SET name = 'b'")
+	for name, miss := range map[string]func(*client){
+		"refused":           func(c *client) { c.expect("SQLITE_MISUSE ok", keysOff, closeStream) },
+		"in a script":       func(c *client) { c.expect("ok ok", used, closeStream) },
+		"in Go's pool":      func(c *client) { c.expectFrom(GoDriver, "ok", used) },
+		"of the serverless": func(c *client) { c.expectFrom(Serverless, "ok", used) },
+		"on a socket":       func(c *client) { c.check(c.h.submit(Call{Kind: Socket, Body: MarkLast(body("", used), true)}), "ok") },
+		"ahead of a native transaction": func(c *client) {
+			c.expectFrom(Native, "ok", sequence(keysOff+"; BEGIN"))
+			c.expectFrom(Native, "ok ok ok", "UPDATE p SET name = 'b'", "COMMIT", closeStream)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newFamily(t, "CASCADE ON UPDATE SET NULL")
+			h.expect("ok", sequence(`CREATE TABLE tree (id INTEGER PRIMARY KEY, up REFERENCES tree ON DELETE CASCADE ON UPDATE CASCADE);
+				INSERT INTO tree VALUES (1, NULL), (2, 1); INSERT INTO p VALUES (2, 'childless'); CREATE TABLE log (a);
+				CREATE TRIGGER logs AFTER DELETE ON p BEGIN INSERT INTO log VALUES (old.id); END;
+				CREATE VIEW v AS SELECT 1; CREATE TRIGGER g INSTEAD OF INSERT ON v BEGIN DELETE FROM p; END`))
+			miss(h.client())
+			h.depose(multiraft.ErrNotApplied, false)
+			for _, sql := range []string{
+				"DELETE FROM p", "DELETE FROM p WHERE id = 1 RETURNING id", "WITH a AS (SELECT 1) DELETE FROM p WHERE id IN a",
+				"REPLACE INTO p VALUES (1, 'c')", "UPDATE p SET id = id + 5", "INSERT INTO p VALUES (1, 'c') ON CONFLICT DO UPDATE SET id = 7",
+				"INSERT INTO v VALUES (1)", "DELETE FROM tree WHERE id = 1", "UPDATE tree SET id = 3 WHERE id = 1",
+			} {
+				h.expect("SQLITE_CONSTRAINT 1,1", sql, "SELECT p, up FROM c, tree WHERE id = 2")
+			}
+			// What sets off no action runs, and runs once.
+			h.expect("2 1,2,2", "DELETE FROM p WHERE id = 2 RETURNING id", "SELECT changes(), total_changes(), a FROM log")
+			h.expect("ok ok ok ok ok", "BEGIN", "INSERT INTO log VALUES (3)", "REPLACE INTO p VALUES (3, 'c')", "UPDATE p SET id = id", "COMMIT")
+			h.client().expectFrom(GoDriver, "ok", keysOn)
+			h.expect("ok 0", "DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")
+		})
+	}
+}
+
+func TestActionsRunForAClientThatCannotTakeForeignKeysToBeOff(t *testing.T) {
+	const update = "UPDATE p SET name = 'b'"
+	for _, c := range []struct {
+		token    auth.Digest
+		requests []string
+	}{
+		{0, []string{sequence(keysOff + ";" + update + ";" + keysOn), closeStream}},
+		{0, []string{sequence("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCREATE TABLE d(a);\nCOMMIT;"), closeStream}},
+		{0, []string{keysOff, update, closeStream}},
+		{0, []string{sequence(keysOff + ";" + update)}},
+		{7, []string{sequence(keysOff + ";" + update), closeStream}},
+		{7, []string{keysOff, closeStream}},
+	} {
+		h := newFamily(t, "CASCADE")
+		<-h.submit(Call{Kind: PipelineV3, Token: auth.Identity{Digest: c.token}, Body: body("", c.requests...)})
+		h.expect("ok 0", "DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")
+	}
+}
+
+func TestAStreamWhosePragmaWasRefusedNeedsItsOwnOn(t *testing.T) {
+	h := newFamily(t, "CASCADE")
+	c := h.client()
+	c.expectFrom(GoDriver, "SQLITE_MISUSE", keysOff)
+	h.expect("ok", keysOn)
+	c.expect("SQLITE_CONSTRAINT 1", "DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")
+	c.expect("ok", keysOn)
+	c.expect("ok 0", "DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")
+}
