@@ -22,6 +22,18 @@ func keyOf(r *http.Request) string {
 	return r.Header.Get("Idempotency-Key")
 }
 
+// ofUnseenRepeat is for the refusal of a call. If that has such a key, its page may not know of an attempt before it.
+func ofUnseenRepeat(r *http.Request, p *admission.Problem) *admission.Problem {
+	switch {
+	case !database.IsStreamKey(keyOf(r)):
+	case p.Code == admission.NotApplied.Code:
+		return admission.OutcomeUnknown.Because("%s%s", database.MayBeRepeat, strings.TrimPrefix(p.Message, p.Code+": "))
+	case p.Code == admission.Unauthorized.Code:
+		return admission.Unauthorized.Because("%s%s", database.MayBeRepeat, strings.TrimPrefix(p.Message, p.Code+": "))
+	}
+	return p
+}
+
 // redirectToKey reports whether it has answered the call so.
 func (s *Server) redirectToKey(w http.ResponseWriter, r *http.Request, x *admission.Exchange) bool {
 	if x.Key != "" || x.Grant.ReadOnly() || r.Header["Origin"] == nil || !strings.HasPrefix(r.UserAgent(), "Mozilla/") {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -36,4 +37,18 @@ func TestASocketTellsTheLeaderOfARefusedBegin(t *testing.T) {
 			}
 		}
 	}
+}
+
+type oldCluster struct{ fakeCluster }
+
+func (*oldCluster) Allows(format.Version) bool { return false }
+
+func TestASocketRefusesTheBeginThatAnOldLeaderWouldTakeInVain(t *testing.T) {
+	leader := echoLeader{make(chan struct{}, 10), make(chan struct{})}
+	s := start(t, Options{Router: routerFunc(leader.call), Cluster: new(oldCluster)}).dial(leader)
+	s.write(`{"type":"hello","jwt":null}`)
+	s.send(`"open_stream","stream_id":1`)
+	begin := s.send(`"execute","stream_id":1,"stmt":{"sql":"BEGIN"}`)
+	s.send(`"close_stream","stream_id":1`)
+	s.await(begin, database.ErrBeginsInVain.Code)
 }

@@ -60,7 +60,7 @@ func (s *Server) serveCall(
 	}
 	grant, p := s.controller.Authorize(name, admission.Bearer(r.Header.Get("Authorization")))
 	if p != nil {
-		fail(w, r, p)
+		fail(w, r, ofUnseenRepeat(r, p))
 		return
 	}
 	if clientsTurn(w, r, name); r.URL.RawQuery == "unbilled" {
@@ -110,7 +110,7 @@ func (s *Server) serveCall(
 	}
 	if response.Problem != nil {
 		trust(r, false) // the token may be revoked, or its database gone
-		fail(w, r, response.Problem)
+		fail(w, r, ofUnseenRepeat(r, response.Problem))
 	} else if kind == database.Cursor && hrana.HasSpooled(response.Body) {
 		s.streamCursor(w, s.tracker.Writer(w, visit, client), r, grant, response.Body)
 	} else {

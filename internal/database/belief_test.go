@@ -2,6 +2,7 @@ package database
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,7 @@ type habit struct {
 	packs   int  // so many statements share a call
 	cleans  bool // it sends ROLLBACK after a COMMIT that fails
 	repeats bool // it sends COMMIT again while that is in doubt
+	closes  bool // it closes its stream in the call that ends a transaction, or has none
 	resets  bool // it has a stream for each transaction
 	// After a call without an answer it keeps its baton, or has one in its URL. Otherwise its stream is dead.
 	keeps, hasURL bool
@@ -45,6 +47,7 @@ var habits = map[string]habit{
 	"pipelined, in threes": {blind: true, packs: 3},
 	"serverless":           {from: Serverless, kind: PipelineV3, cleans: true, hasURL: true},
 	"Go":                   {from: GoDriver, resets: true, keeps: true},
+	"@libsql/client":       {closes: true, resets: true},
 	"by the manual":        {repeats: true, keeps: true, resets: true},
 }
 
@@ -53,6 +56,8 @@ type unit struct {
 	sql, told []string
 }
 
+func isScript(sql string) bool { return strings.Contains(sql, ";") }
+
 // A play is one run of a program, with mishaps at some of its calls.
 type play struct {
 	habit
@@ -60,6 +65,7 @@ type play struct {
 	at    map[int]mishap
 	calls int
 	dead  bool
+	ends  bool // the call is its unit's last
 	log   []string
 }
 
@@ -75,8 +81,19 @@ func (p *play) call(statements ...string) (told []string) {
 		return unknown
 	}
 	m, requests := p.at[p.calls], statements
-	if p.calls++; p.from == Serverless {
+	switch p.calls++; {
+	case p.from == Serverless:
 		requests = []string{sequence(statements[0]), getAutocommit}
+	default:
+		requests = slices.Clone(statements)
+		for i, sql := range requests {
+			if isScript(sql) {
+				requests[i] = sequence(sql)
+			}
+		}
+		if p.closes && p.ends {
+			requests = append(requests, closeStream)
+		}
 	}
 	defer func() { p.log = append(p.log, fmt.Sprintf("%q, mishap %d: %s", statements, m, told)) }()
 	call := Call{Kind: p.kind, Body: p.from.Sign(body(p.baton, requests...))}
@@ -106,7 +123,7 @@ func (p *play) call(statements ...string) (told []string) {
 	if err != nil {
 		p.h.tb.Fatalf("%v after %s", err, p.log)
 	}
-	if p.baton = r.Baton; len(requests) > len(statements) && r.Answers[1].IsAutocommit == InTransaction([]byte(p.baton)) {
+	if p.baton = r.Baton; p.from == Serverless && r.Answers[1].IsAutocommit == InTransaction([]byte(p.baton)) {
 		p.h.tb.Fatalf("get_autocommit is wrong after %s and %s", p.log, statements)
 	}
 	for i, a := range r.Answers[:len(statements)] {
@@ -141,6 +158,7 @@ func (p *play) run(u *unit) {
 	statements := u.sql
 	u.sql = nil
 	send := func(sql string) string {
+		p.ends = len(statements) == 1 || sql == "COMMIT" || sql == "ROLLBACK"
 		u.sql, u.told = append(u.sql, sql), append(u.told, p.call(sql)...)
 		return u.told[len(u.told)-1]
 	}
@@ -180,7 +198,7 @@ func (u *unit) judge(rows int) string {
 }
 
 // unitOf takes c for a transaction that commits, r for one that rolls back, f for one whose COMMIT fails, s for
-// one on a snapshot, and w for a write by itself.
+// one on a snapshot, x for one that is sent whole, y for such a one that fails, and w for a write by itself.
 func unitOf(letter byte, n int) *unit {
 	write := fmt.Sprintf("INSERT INTO w VALUES (%d, NULL)", n)
 	return &unit{sql: map[byte][]string{
@@ -188,6 +206,8 @@ func unitOf(letter byte, n int) *unit {
 		'r': {"BEGIN", write, "ROLLBACK"},
 		'f': {"BEGIN", strings.Replace(write, "NULL", "9", 1), "COMMIT"},
 		's': {"BEGIN READONLY", all, "COMMIT"},
+		'x': {"BEGIN;" + write + "; COMMIT"},
+		'y': {"BEGIN;" + write + "; INSERT INTO t VALUES (1); COMMIT"},
 		'w': {write},
 	}[letter]}
 }
@@ -225,10 +245,33 @@ func (p *play) perform(program string) {
 	}
 }
 
+var allPrograms = flag.Bool("all-programs", false, "play every pair of units against mishaps, which takes minutes")
+
+func programs() (all []string) {
+	if !*allPrograms {
+		return []string{"cc", "cw", "rw", "fw", "sc", "yx", "xw"}
+	}
+	const letters = "crfsxyw"
+	for _, first := range letters {
+		for _, second := range letters {
+			all = append(all, string(first)+string(second))
+		}
+	}
+	return all
+}
+
+func TestAScriptCanBeStartedOverWhateverBecomesOfTheFirstAttempt(t *testing.T) {
+	c := withTable(t, Options{}).client()
+	c.expect("SQLITE_CONSTRAINT", sequence("BEGIN; INSERT INTO t VALUES (1); COMMIT"))
+	again := sequence("BEGIN;" + insertTwo + "; COMMIT")
+	c.baton = string(hrana.BatonOf(Failure(Call{Body: body(c.baton, again)}, hrana.CodeOutcomeUnknown, ""), false))
+	c.expect("ok 1,2", again, all)
+}
+
 // Each client runs each program with every mishap at every call, and with every two within four calls.
 func TestNoMishapsPartAClientFromItsTransaction(t *testing.T) {
 	for name, habit := range habits {
-		for _, program := range []string{"cc", "cw", "rw", "fw", "sc"} {
+		for _, program := range programs() {
 			t.Run(name+"/"+program, func(t *testing.T) {
 				t.Parallel()
 				h := withTable(t, Options{TransactionTimeout: time.Minute})

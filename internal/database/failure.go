@@ -170,6 +170,9 @@ func failDecoded(p *hrana.Pipeline, c *Call, requests int, code, message string)
 		code, message = hrana.CodeOutcomeUnknown,
 			"cannot tell now whether the transaction has committed; ask again: "+message
 	}
+	if IsStreamKey(c.Key) && code == hrana.CodeNotApplied {
+		code, message = hrana.CodeOutcomeUnknown, MayBeRepeat+message
+	}
 	if c.endsAnotherStream(&s, p) {
 		code, message = errOtherStream.Code, errOtherStream.Message
 	}

@@ -104,7 +104,7 @@ func (t *tenant) recordAlone(j *job, result []byte) {
 	t.head.Mark()
 	err := t.connect()
 	if err == nil {
-		err = t.keys.recordKey(&j.Call, result, nil, idleSlack)
+		err = t.keys.recordKey(&j.Call, j.keptResult(result), nil, idleSlack)
 	}
 	if err == nil {
 		j.wrote, j.recorded = true, true

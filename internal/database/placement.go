@@ -104,6 +104,7 @@ func (x *executor) end() *transaction {
 	return &transaction{
 		step: next, readOnly: x.readOnly(), onlyBegun: x.phase == justBegun,
 		movable: movable, idleFrom: x.m.now(), deadline: x.deadline(),
+		pooled: x.stream.client == GoDriver && x.pipeline.Baton == nil, pooledBy: x.call.Token.Digest,
 	}
 }
 

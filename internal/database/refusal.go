@@ -34,6 +34,7 @@ const (
 	opens       // it starts one, and leaves it open
 	wraps       // it has a whole one, and was not run
 	wrapped     // the same, but it may have run
+	restarted   // the same, and its BEGIN would have ended what the stream was refusing
 	reopens     // it has more than one, leaves the last open, and was not run
 	mayReopened // the same, but it may have run
 
@@ -42,14 +43,14 @@ const (
 
 // refusals has the mark. Where it has none, the baton keeps its own, or else gets a gap.
 var refusals = [stakes][moves]mark{
-	noStake: {opens: asUnbegun, wrapped: asUntold, reopens: asUnbegun, mayReopened: asMixed},
+	noStake: {opens: asUnbegun, wrapped: asUntold, restarted: asUntold, reopens: asUnbegun, mayReopened: asMixed},
 	doomed: {
 		endsLater: asLost, endsAtOnce: asOver, abandons: asOver,
-		opens: asUnbegun, wraps: asLost, wrapped: asMixed, reopens: asUnbegun, mayReopened: asMixed,
+		opens: asUnbegun, wraps: asLost, wrapped: asMixed, restarted: asUntold, reopens: asUnbegun, mayReopened: asMixed,
 	},
 	askable: {
 		mayEnd: inDoubt, endsLater: inDoubt, endsAtOnce: inDoubt, abandons: abandoned,
-		opens: asUnbegun, wraps: asMixed, wrapped: asMixed, reopens: asMixed, mayReopened: asMixed,
+		opens: asUnbegun, wraps: asMixed, wrapped: asMixed, restarted: asMixed, reopens: asMixed, mayReopened: asMixed,
 	},
 	confused: {endsAtOnce: asUntold, abandons: asUntold, opens: asUnbegun},
 }
@@ -77,6 +78,8 @@ func (s *stream) move(p *hrana.Pipeline, i Intent, mayHaveRun bool) move {
 		m = mayReopened
 	case i.Opens:
 		m = reopens
+	case i.hasOwn && mayHaveRun && i.Begins() && transitions[s.ended][onBegin].runs:
+		m = restarted
 	case i.hasOwn && mayHaveRun:
 		m = wrapped
 	case i.hasOwn:

@@ -56,7 +56,7 @@ func (x *executor) wordForOthers() sqlite.KeysWord {
 }
 
 // keepWord comes after a call on the writer. mayWrite needs the connection to be in no transaction.
-func (t *tenant) keepWord(x *executor, word sqlite.KeysWord, mayWrite bool) error {
+func keepWord(t *tenant, x *executor, word sqlite.KeysWord, mayWrite bool) error {
 	key := x.call.strayKey()
 	// A transaction that is refused changes no byte.
 	if !mayWrite || x.refusedOff && !x.vain.keysOffOutside || t.leadership.Admit(true) != nil {

@@ -22,6 +22,7 @@ type tenant struct {
 	snapshots   snapshots
 	debts       debts
 	strayPragma unrecordedPragma
+	bareBegins  bareBegins
 	meter       meter
 	large       large
 	suspended   suspendedAt

@@ -15,8 +15,8 @@ import (
 
 // ErrBeginsInVain refuses a transaction that the end of its stream would roll back.
 var ErrBeginsInVain = &sqlite.Error{Code: "SQLITE_MISUSE",
-	Message: "this begins a transaction and leaves it open on a stream that closes, so its writes would be lost, and " +
-		"later statements would commit one by one. End it with COMMIT, or use the client's transaction(), batch() or Begin(): " +
+	Message: "this begins a transaction and leaves it open on a stream that closes, or that other calls share, so writes " +
+		"would be lost, or commit one by one. End it with COMMIT, or use the client's transaction(), batch() or Begin(): " +
 		"see Upgrade steps in CHANGELOG.md"}
 
 func errSetsInVain(setting sqlite.Setting) error {
@@ -82,7 +82,10 @@ func (x *executor) foresee() Intent {
 		return Intent{}
 	}
 	i := x.stream.intent(&x.pipeline)
-	if !closes && !pooled && i.open { // its stream lasts as long as that transaction
+	// The serverless client's executeMultiple() keeps its stream, and later calls would join a script that lacks its COMMIT.
+	unfinished := x.stream.client == Serverless && i.Opens && !i.opensLast &&
+		x.pipeline.Requests[i.opened.request-1].Type == hrana.Sequence && i.requests == 1
+	if !closes && !pooled && !unfinished && i.open { // its stream lasts as long as that transaction
 		return Intent{}
 	}
 	i.Opens = i.Opens && (x.txn == nil || i.MayEnd) // or else SQLite refuses its BEGIN

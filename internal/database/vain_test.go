@@ -35,6 +35,8 @@ func TestAPragmaThatWouldEndUnusedIsRefused(t *testing.T) {
 		h.expect("ok 1 ok", sql, "SELECT 1", closeStream)
 		h.expect("ok", sql)
 	}
+	h.expect("SQLITE_MISUSE ok", sequence("PRAGMA recursive_triggers = ON; CREATE TABLE u (a)"), closeStream)
+	h.expect("SQLITE_MISUSE ok", sequence("PRAGMA legacy_alter_table = ON; CREATE TABLE u (a)"), closeStream)
 	h.expect("ok ok ok", "PRAGMA foreign_keys = ON", "PRAGMA query_only = OFF", closeStream)
 	h.client().expectFrom(Serverless, "ok 0", sequence(off+"; BEGIN"), "PRAGMA foreign_keys")
 	newFake(t, Options{}).expect("SQLITE_MISUSE ok", off, closeStream) // its keys may be yet to come
@@ -115,13 +117,15 @@ func TestARefillThatIgnoresTheRefusalOfItsPragmaKeepsTheChildren(t *testing.T) {
 func TestNoWriteJoinsAScriptWithoutItsCommit(t *testing.T) {
 	h := withTable(t, Options{})
 	c := h.client()
-	c.expectFrom(Serverless, "ok", sequence("BEGIN; DELETE FROM t"))
-	c.expectFrom(Serverless, "ok ok", insertTwo, closeStream)
-	var broken error
-	if c = h.client(); c.read(c.send(all)) == "1" {
-		broken = errors.New("both writes are gone")
+	for _, script := range []string{"BEGIN; DELETE FROM t", "SAVEPOINT s; SELECT 1", "BEGIN; COMMIT; BEGIN; DELETE FROM t"} {
+		c.expectFrom(Serverless, "SQLITE_MISUSE", sequence(script))
+		c.expectFrom(Serverless, "SQLITE_ABORT", insertTwo) // which may be meant for that transaction
+		c.expectFrom(Serverless, "ok 1", "ROLLBACK", all)
 	}
-	knownbug.Expect(t, "compat-script-without-commit-swallows-later-writes", broken)
+	for _, script := range []string{"BEGIN;", "SAVEPOINT s;" + insertTwo, "COMMIT"} {
+		c.expectFrom(Serverless, "ok", sequence(script))
+	}
+	h.expect("1,2", all)
 }
 
 func TestTheSocketOfAnOldNodeMayBeClosingItsStream(t *testing.T) {

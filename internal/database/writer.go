@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -29,6 +30,9 @@ type transaction struct {
 	// movable and standsFor are explained in deferred.go.
 	movable   bool
 	standsFor *reader
+	// pooled says that it is a [bareBegin], of that token.
+	pooled   bool
+	pooledBy auth.Digest
 }
 
 func (o *Options) forWriter() sqlite.Options {
@@ -153,11 +157,11 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		if t.head.Unsealed() == before {
 			slack = idleSlack
 		}
-		err = t.keys.recordKey(&j.Call, response, x.buffer, slack)
+		err = t.keys.recordKey(&j.Call, j.keptResult(response), x.buffer, slack)
 		j.recorded = err == nil
 	}
 	if word != sqlite.NoWord && err == nil {
-		err = t.keepWord(x, word, txn == nil && writeRefusal == nil)
+		err = keepWord(t, x, word, txn == nil && writeRefusal == nil)
 	}
 	large := t.large.wrote()
 	if large && err == nil {

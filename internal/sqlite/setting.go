@@ -44,7 +44,7 @@ const (
 func (s Setting) BearingOf(verb Verb, sql []byte) Bearing {
 	w := sqltext.Words(sql)
 	switch {
-	case w.Ended() || verb == Commit || verb == Rollback, s.name == "foreign_keys" && w.Take("CREATE"):
+	case w.Ended() || verb == Commit || verb == Rollback, s.name != "query_only" && w.Take("CREATE"):
 		return NoBearing
 	case !w.Take("PRAGMA"):
 		return MayUse

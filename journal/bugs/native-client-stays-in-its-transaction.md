@@ -50,6 +50,14 @@ A read of at most one row, of any size, is thereby as safe as a write.
 | Refused, all after a `get()` of five rows | 2 of 10,000 | 1 of 10,200 |
 | With an `all()` of 300 rows | 11 ms | 25 ms |
 
+### Without `?transactions=yes`
+
+Transactions that may write are refused. A read-only one could still stay open, and its reads go stale. A sound one sends the same bytes, but the two need different answers only once the database has changed.
+So unless every call has come on the connection that carried its baton, and no other stream has used that, a read runs only while its snapshot is the leader's present state.
+`TestTheNativeClientReadsNothingStaleAfterALostCommit` shows it. The cost: behind a proxy, this client's report of several reads fails if a write comes between them.
+
+One way to a stale read is left. Rows are left unread, the `COMMIT` and `ROLLBACK` are lost on new connections, and the first then serves again. A sound `all()` and the read behind it look the same.
+
 ## What remains, and why
 
 In each case, a sound program gives the nodes the same bytes on the same connections. Take two applications that run `BEGIN` and a statement.
@@ -69,7 +77,7 @@ and must not be committed, since a `ROLLBACK` may follow. For the first, that ve
 | Keep a second, idle connection as a witness, through a `base_url` that the client pools apart | Each `get()` uses one up, and to make another the client must dial within the transaction |
 | End a transaction that gets a second `BEGIN` | It does nothing for writes that come first. And in SQLite that error leaves the transaction as it was, which other applications rely on |
 | A shorter idle time | The next write can come at once |
-| Refuse this client's interactive transactions | `db.transaction()` is one, and the package is promised to work unchanged |
+| Refuse this client's interactive transactions even with that option | `db.transaction()` is one |
 
 The package would have to forget its baton once it has sent `close`. Until it does, an application can see the state: `db.inTransaction` is
 still true after its transaction has failed, and a new `Database` is free of it. The package does the same against libSQL's `hrana-test-server`.

@@ -30,12 +30,13 @@ Sockets, cursors and scripts have no state of their own. Where a section below d
 | Is a transaction refused that only reads, and ends by a `close`? | Only in a script, or if it is empty | It loses nothing, and the console reads so |
 | Is the native client held to a refused `BEGIN`? | No | Its calls block. By default no later `BEGIN` would succeed and free it |
 
-The test of the tables plays seven habits of clients against every fault at every call, and pairs of them. It found one mistake in the first version: a read-only transaction outlived a lost `ROLLBACK` if an earlier call had been refused.
+The test of the tables plays eight habits of clients against every fault at every call, and pairs of them. It has seven programs of two units each, and all 49 with `-all-programs`. It found one mistake in the first version: a read-only transaction outlived a lost `ROLLBACK` if an earlier call had been refused.
 
 ## Go's pool
 
 `db.Exec("BEGIN")` has the bytes of `db.Begin()`. A `base_url` would tell them apart, since the driver keeps it when the pool drops the baton. But it needs `--public-url` behind a proxy, and would move sound programs to that URL for good.
 The driver also keeps the highest `replication_index` that it has seen, and sends it with each statement. That needs no URL, so it carries the mark.
+The pool's other connections carry none, so [the leader holds their writes back](../bugs/go-pool-parts-a-statement-from-its-begin.md).
 
 ## The serverless client
 

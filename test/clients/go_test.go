@@ -215,3 +215,18 @@ func TestGoIsRefusedWhatItsPoolWouldDrop(t *testing.T) {
 		t.Errorf("the lines are %v", lines)
 	}
 }
+
+func TestGoIsRefusedEveryStatementBehindItsPoolsBeginAfterAPause(t *testing.T) {
+	db := open(t, startCluster(t), "acme")
+	_, err := db.Exec("BEGIN")
+	check(t, err)
+	time.Sleep(5100 * time.Millisecond) // longer than a connection is refused
+	const write = "INSERT INTO lines VALUES ('a', 1)"
+	for _, sql := range []string{write, "SELECT 1", write, "COMMIT"} {
+		if _, err := db.Exec(sql); err == nil || !strings.Contains(err.Error(), "db.Begin()") {
+			t.Errorf("%s got %v", sql, err)
+		}
+	}
+	_, err = db.Exec(write)
+	check(t, err)
+}

@@ -11,12 +11,40 @@ import (
 	"net/url"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
+
+// A recorder keeps the calls with SQL that get through, less what they only hand back from an answer.
+type recorder struct {
+	next  http.Handler
+	mu    sync.Mutex
+	calls []string
+}
+
+var handedBack = regexp.MustCompile(`"baton":"[^"]*"|,"replication_index":\d+`)
+
+func (c *recorder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(`"sql"`)) {
+		header := r.Header.Clone()
+		header.Del("Content-Length") // which has the baton's
+		c.mu.Lock()
+		c.calls = append(c.calls, fmt.Sprint(r.URL, header, handedBack.ReplaceAllString(string(body), "")))
+		c.mu.Unlock()
+	}
+	c.next.ServeHTTP(w, r)
+}
+
+func (c *recorder) last(n int) []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.calls[len(c.calls)-n:]
+}
 
 // nativeScript writes a row within a transaction, and again after that has failed.
 const nativeScript = `
@@ -38,20 +66,8 @@ func TestTheNativeClientsWritesAreCommittedAfterABrokenConnection(t *testing.T) 
 	db := open(t, c, "acme")
 	target, err := url.Parse(c.url)
 	check(t, err)
-	forward, baton := httputil.NewSingleHostReverseProxy(target), regexp.MustCompile(`"baton":"[^"]*"`)
-	var mu sync.Mutex
-	var calls []string // that got through
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		if bytes.Contains(body, []byte("COMMIT")) || bytes.Contains(body, []byte("ROLLBACK")) {
-			panic(http.ErrAbortHandler)
-		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		mu.Lock()
-		calls = append(calls, fmt.Sprint(r.URL, r.Header, baton.ReplaceAllString(string(body), "baton")))
-		mu.Unlock()
-		forward.ServeHTTP(w, r)
-	}))
+	seen := &recorder{next: httputil.NewSingleHostReverseProxy(target)}
+	proxy := httptest.NewServer(dropping("COMMIT", dropping("ROLLBACK", seen)))
 	t.Cleanup(proxy.Close)
 
 	// A slow machine can cost the transaction its leader, and then the write is rightly refused.
@@ -68,9 +84,7 @@ func TestTheNativeClientsWritesAreCommittedAfterABrokenConnection(t *testing.T) 
 	if !strings.Contains(string(output), "true") {
 		t.Errorf("inTransaction does not warn the application: %s", output)
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	if last := calls[len(calls)-2:]; last[0] != last[1] {
+	if last := seen.last(2); last[0] != last[1] {
 		t.Errorf("a server could tell the two writes apart:\n%s\n%s", last[0], last[1])
 	}
 	var broken error
@@ -106,20 +120,31 @@ func TestGoCommitsNoTransactionThatLacksAnUnansweredCall(t *testing.T) {
 	c := startCluster(t)
 	target, err := url.Parse(c.url)
 	check(t, err)
-	proxy := httptest.NewServer(dropping("'dropped'", httputil.NewSingleHostReverseProxy(target)))
+	seen := &recorder{next: httputil.NewSingleHostReverseProxy(target)}
+	proxy := httptest.NewServer(dropping("'dropped'", seen))
 	t.Cleanup(proxy.Close)
 	c.url = proxy.URL
 	db := open(t, c, "acme")
-	var broken error
-	for attempt := 0; attempt < 5 && broken == nil; attempt++ { // a slow machine can cost one its leader
-		tx, err := db.Begin()
-		if err != nil {
-			continue
+	commit := func(refs ...string) []string {
+		for range 5 { // a slow machine can cost one its leader
+			tx, err := db.Begin()
+			if err != nil {
+				continue
+			}
+			for _, ref := range refs {
+				_, _ = tx.Exec("INSERT INTO lines VALUES ('" + ref + "', 5)")
+			}
+			if tx.Commit() == nil {
+				return seen.last(3)
+			}
 		}
-		_, _ = tx.Exec("INSERT INTO lines VALUES ('debit', 5)")
-		_, _ = tx.Exec("INSERT INTO lines VALUES ('dropped', -5)")
-		if tx.Commit() == nil {
-			broken = fmt.Errorf("the lines are %v", countLines(t, db))
+		return nil
+	}
+	var broken error
+	if calls := commit("debit", "dropped"); calls != nil {
+		broken = fmt.Errorf("the lines are %v", countLines(t, db))
+		if sound := commit("debit"); !slices.Equal(calls, sound) {
+			t.Errorf("a server could tell the two transactions apart:\n%s\n%s", calls, sound)
 		}
 	}
 	knownbug.Expect(t, "commit-after-an-unanswered-call-commits-half", broken)

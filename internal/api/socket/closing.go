@@ -24,6 +24,12 @@ func (s *stream) closesAfter(jobs []*job, body []byte) bool {
 	return next != nil && next.Type == hrana.MsgCloseStream
 }
 
+// beginsInVain is for the call that ends a new stream. A leader of release 0.1.0 cannot tell that it does.
+func (s *stream) beginsInVain(jobs []*job, body []byte) bool {
+	return s.baton == nil && len(jobs) == 1 && s.conn.server.controller.OldNodes() &&
+		(&database.Call{Kind: database.Socket, Body: body}).Intent().Opens
+}
+
 // roundTrip returns once all is queued that the client had sent when it read what has been written so far.
 func (c *conn) roundTrip() {
 	pong := make(chan error, 1)

@@ -187,8 +187,10 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 	body, requests := s.pipeline(jobs)
 	if jobs[0].Type == hrana.MsgOpenCursor { // which is alone, since its stream takes no other request
 		body = database.MarkCursor(body)
+	} else if last := s.closesAfter(jobs, body); last && s.beginsInVain(jobs, body) {
+		return all(failure(database.ErrBeginsInVain.Code, database.ErrBeginsInVain.Message))
 	} else {
-		body = database.MarkLast(body, s.closesAfter(jobs, body))
+		body = database.MarkLast(body, last)
 	}
 	response := s.do(body)
 	if response.Problem != nil {

@@ -165,8 +165,9 @@ func (t *Tracker) bind(v Visit, call, response []byte) []byte {
 }
 
 // unbind is told of each call. It returns the baton as its leader gave it, with a gap if a call may have
-// been lost since. rest is what follows the baton.
-func (t *Tracker) unbind(v Visit, baton, rest []byte) []byte {
+// been lost since. rest is what follows the baton. unbroken says that the call has followed its baton on a
+// connection that serves no other stream.
+func (t *Tracker) unbind(v Visit, baton, rest []byte) (_ []byte, unbroken bool) {
 	bare, text, bound := bytes.Cut(baton, []byte(bindingSign))
 	var m move
 	from := &m.From
@@ -180,22 +181,22 @@ func (t *Tracker) unbind(v Visit, baton, rest []byte) []byte {
 		t.begin(c, rest, stays)
 	}
 	if stays {
-		c.taken = from.Call
+		c.taken, unbroken = from.Call, !c.shared
 	}
 	t.mu.Unlock()
 	switch {
 	case !bound:
-		return baton
+		return baton, false
 	case err != nil: // a call that was refused unread has had its mark put behind the binding
 	case suspect:
 	case stays || t.ask(v.Request.Context(), m) == held:
-		return bare
+		return bare, unbroken
 	case c != nil:
 		t.mu.Lock()
 		c.doubted = from.Rows
 		t.mu.Unlock()
 	}
-	return database.MarkGap(bare)
+	return database.MarkGap(bare), false
 }
 
 // begin counts a connection's next call, and notes what that shows of its client.

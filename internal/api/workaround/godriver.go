@@ -19,9 +19,11 @@ import (
 const (
 	goBegin  = `{"requests":[{"type":"execute","stmt":{"sql":"BEGIN",`
 	indexKey = `"replication_index":`
-	// A sound transaction of which only the BEGIN got through leaves the same trace. So the index is also the time,
-	// and the first refusal that comes this long after has the pool discard the connection.
+	// A sound transaction of which only the BEGIN got through leaves the same trace. So the index is also the time of the
+	// first refusal, and one that comes this long after has the pool discard the connection.
 	strayFor = 5 * time.Second
+	// The index is so many times the time in milliseconds, and one of these.
+	perMilli, begun, refused = 4, 1, 3
 )
 
 const leftItsBegin = `this was not run, since its connection went back to the pool just after a BEGIN, as with db.Exec("BEGIN"). ` +
@@ -44,25 +46,51 @@ func (t *Tracker) doGo(x *admission.Exchange) admission.Response {
 	baton, _, _ := cutBaton(body)
 	next := index + 1
 	if bytes.HasPrefix(body, []byte(goBegin)) {
-		next = max(2*time.Now().UnixMilli(), next) | 1
+		next = laterIndex(index, begun)
 	} else if !intent.Begins() && (baton == nil || string(baton) == database.Unbegun) {
-		var w hrana.Writer
-		w.Reset(nil, false)
-		w.Fail(database.ErrBeginsInVain.Code, leftItsBegin)
-		if intent.Statements == 1 && intent.MayEnd || time.Since(time.UnixMilli(index/2)).Abs() > strayFor {
-			return t.o.Controller.AnswerUnsent(x, w.Finish(nil))
-		}
-		return t.o.Controller.AnswerUnsent(x, w.Finish([]byte(database.Unbegun)))
+		return t.refuseStray(x, index, intent)
 	}
 	r := t.send(x, database.GoDriver, body)
-	const result = `"result":{`
 	switch {
 	case r.Problem != nil:
 	case bytes.HasPrefix(r.Body, []byte(`{"results":[{"type":"ok"`)):
-		r.Body = bytes.Replace(r.Body, []byte(result), fmt.Appendf(nil, `%s%s"%d",`, result, indexKey, next), 1)
+		r.Body = withIndex(r.Body, next)
 	case intent.MayEnd || intent.Statements > 1:
 		// An error carries no index, and the driver may send no more on this stream. Without a baton it discards the connection.
 		r.Body = hrana.Redirect(r.Body, false, nil, "")
 	}
 	return r
+}
+
+func laterIndex(index, state int64) int64 {
+	return max(time.Now().UnixMilli(), index/perMilli+1)*perMilli + state
+}
+
+func (t *Tracker) refuseStray(x *admission.Exchange, index int64, intent database.Intent) admission.Response {
+	var w hrana.Writer
+	w.Reset(nil, false)
+	w.Fail(database.ErrBeginsInVain.Code, leftItsBegin)
+	baton := []byte(database.Unbegun)
+	switch {
+	case intent.Statements == 1 && intent.MayEnd:
+		// The leader holds back the writes of the pool's other connections until it hears of this.
+		r := t.send(&admission.Exchange{Grant: x.Grant, Kind: x.Kind}, database.GoDriver, x.Body)
+		r.Hold.Release()
+		baton = nil
+	case index%perMilli == begun:
+		// An error carries no index, but the driver takes one from any result.
+		w.Begin(hrana.Execute)
+		w.BeginStmt(nil)
+		w.EndStmt(0, 0)
+		w.End()
+	case time.Since(time.UnixMilli(index/perMilli)).Abs() > strayFor:
+		baton = nil
+	}
+	return t.o.Controller.AnswerUnsent(x, withIndex(w.Finish(baton), laterIndex(index, refused)))
+}
+
+// withIndex gives a response's first result one.
+func withIndex(response []byte, index int64) []byte {
+	const result = `"result":{`
+	return bytes.Replace(response, []byte(result), fmt.Appendf(nil, `%s%s"%d",`, result, indexKey, index), 1)
 }

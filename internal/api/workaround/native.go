@@ -29,13 +29,19 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	x := v.Exchange
 	body := x.Body
 	baton, rest, _ := cutBaton(body)
-	if bare := t.unbind(v, baton, rest); !bytes.Equal(bare, baton) {
+	bare, unbroken := t.unbind(v, baton, rest)
+	if !bytes.Equal(bare, baton) {
 		baton, body = bare, withBaton(bare, rest)
 	}
 	// Its statements come as a batch, get_autocommit, and perhaps close.
 	intent := intentOf(x.Kind, body)
-	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() &&
-		v.Request.URL.Query().Get("transactions") != "yes" {
+	accepts := v.Request.URL.Query().Get("transactions") == "yes"
+	// The application may have left its read-only transaction. Its batons get no binding from now on, so that this lasts.
+	doubted := !accepts && !unbroken && database.InTransaction(baton)
+	if doubted && !intent.MayEnd && !intent.NeedsNoTransaction() {
+		body = withBaton(database.MarkDoubt(baton), rest)
+	}
+	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() && !accepts {
 		x.Body = database.Native.Sign(body)
 		r = t.o.Controller.Bar(x, noTransactions)
 	} else if work, closes := bytes.CutSuffix(body, []byte(`,{"type":"get_autocommit"}`+closeLast)); closes {
@@ -46,7 +52,7 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	} else {
 		r = t.send(x, database.Native, body)
 	}
-	if r.Problem == nil {
+	if r.Problem == nil && !doubted {
 		r.Body = t.bind(v, rest, r.Body)
 	}
 	return r

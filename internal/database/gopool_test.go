@@ -1,0 +1,46 @@
+package database
+
+import (
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+)
+
+func TestNoWriteCommitsThatGosPoolHasPartedFromItsBegin(t *testing.T) {
+	write := Call{Body: GoDriver.Sign(body("", insertTwo))}
+	begin := func(t *testing.T, timeout time.Duration) (*fakeHost, *client) {
+		h := withTable(t, Options{TransactionTimeout: timeout})
+		c := h.client()
+		c.expectFrom(GoDriver, "ok", "BEGIN")
+		return h, c
+	}
+	refused := func(t *testing.T, reply Reply) {
+		t.Helper()
+		if reply.Status != NotApplied {
+			t.Errorf("the write got %v %s", reply.Status, reply.Body)
+		}
+	}
+	t.Run("another goroutine takes the connection", func(t *testing.T) {
+		h, c := begin(t, time.Minute)
+		waiting := h.submit(write)
+		c.expectFrom(GoDriver, "ok", closeStream)
+		refused(t, <-waiting)
+		refused(t, <-h.submit(write))
+		h.client().check(h.submit(Call{Token: auth.Identity{Digest: 7}, Body: GoDriver.Sign(body("", "DELETE FROM t"))}), "ok")
+		h.client().expectFrom(GoDriver, "OUTCOME_UNKNOWN", "ROLLBACK")
+		h.client().check(h.submit(write), "ok")
+	})
+	t.Run("the connection lies idle", func(t *testing.T) {
+		h, _ := begin(t, time.Second)
+		refused(t, <-h.submit(write))
+		h.expect("1", all)
+	})
+	t.Run("it is a sql.Tx", func(t *testing.T) {
+		h, c := begin(t, time.Minute)
+		waiting := h.submit(write)
+		c.expectFrom(GoDriver, "ok", "COMMIT")
+		c.expectFrom(GoDriver, "ok", closeStream)
+		h.client().check(waiting, "ok")
+	})
+}
