@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -51,4 +52,17 @@ func TestASocketRefusesTheBeginThatAnOldLeaderWouldTakeInVain(t *testing.T) {
 	begin := s.send(`"execute","stream_id":1,"stmt":{"sql":"BEGIN"}`)
 	s.send(`"close_stream","stream_id":1`)
 	s.await(begin, database.ErrBeginsInVain.Code)
+}
+
+func TestAnOldLeaderGetsTheServerlessClientsNextBeginOnANewStream(t *testing.T) {
+	calls := make(chan string, 10)
+	f := start(t, Options{Cluster: new(oldCluster), Router: routerFunc(func(name string, c database.Call) database.Reply {
+		calls <- string(c.Body)
+		return answerOK(name, c)
+	})})
+	f.do("POST /db/acme/stream/"+database.Unbegun+"/v3/pipeline",
+		text(`{"baton":null,"requests":[{"type":"sequence","sql":"BEGIN "},{"type":"get_autocommit"}]}`))
+	if n := len(calls); n != 2 || !strings.Contains(<-calls, `"close"`) || !strings.Contains(<-calls, `"baton":null`) {
+		t.Errorf("the leader's %d calls were not a close and a new stream", n)
+	}
 }

@@ -113,6 +113,12 @@ func InTransaction(baton []byte) bool {
 	return s.inTransaction()
 }
 
+// IsCutShort reports whether it does, although that transaction cannot go on.
+func IsCutShort(baton []byte) bool {
+	s := peekBaton(baton)
+	return s.inTransaction() && (s.mark != unmarked || s.ended != notEnded)
+}
+
 // AfterCommit takes the batons before and after a COMMIT. If that has failed or is in doubt, it returns one that
 // waits for the client to end the transaction, and otherwise nil.
 func AfterCommit(before, after []byte) []byte {

@@ -1,15 +1,18 @@
-# During an upgrade, execute("BEGIN") succeeded on a socket
+# During an upgrade, a new node left a BEGIN to a leader that left it to the node
 
 Status: fixed
 
-**Found by** the tester of streams.
+Also: serverless-is-stuck-during-an-upgrade.
 
-**How it showed.** With the socket at a new node and a leader of 0.1.0, the `BEGIN` was taken, and the statements behind it committed one by one.
+**Found by** the testers of streams and of clients.
 
-**Cause.** In 0.1.0 the socket's node refused it, and now the leader does. That pair left it to each other.
+**How it showed.** With the socket at a new node and a leader of 0.1.0, `execute("BEGIN")` was taken, and the statements behind it committed one by one.
+And after a lost `ROLLBACK`, the serverless client was refused for good, its next `BEGIN` too.
 
-**Fix.** Until `cluster upgrade`, the socket's node refuses it too.
+**Cause.** In 0.1.0 the client's node saw to both, and now the leader does.
 
-**Test.** `TestASocketRefusesTheBeginThatAnOldLeaderWouldTakeInVain`.
+**Fix.** Until `cluster upgrade`, the client's node does as well.
+
+**Test.** `TestASocketRefusesTheBeginThatAnOldLeaderWouldTakeInVain` and `TestAnOldLeaderGetsTheServerlessClientsNextBeginOnANewStream`.
 
 **Cost.** Until then, such a node reads each one-call stream once more.

@@ -16,5 +16,5 @@ That waits for `cluster upgrade`: beside older nodes, a first version refused so
 
 **Test.** `TestNoWriteIsAcknowledgedThatTheEndOfItsStreamRollsBack` and `TestGoIsRefusedWhatItsPoolWouldDrop`.
 
-**Cost.** The first two calls of a Go transaction go through `net/http`, which was not measured. If the network loses all calls after a sound `BEGIN`, that connection's plain statements fail once, or for five seconds.
-A statement that the pool gives to another connection than the `BEGIN` still commits by itself, as on SQLite.
+**Cost.** The first two calls of a Go transaction go through `net/http`, which was not measured. If the network loses all calls after a sound `BEGIN`, that connection's plain statements fail for five seconds.
+[Another entry](go-pool-parts-a-statement-from-its-begin.md) has the statements that the pool gives to other connections.

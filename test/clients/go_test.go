@@ -200,7 +200,9 @@ func TestGoIsRefusedWhatItsPoolWouldDrop(t *testing.T) {
 	}
 	_, err := db.Exec("BEGIN")
 	check(t, err)
-	refused(write)
+	if _, err := db.Exec(write); err == nil || !strings.Contains(err.Error(), "NOT_APPLIED") { // a sound program can get it too
+		t.Errorf("the write got %v", err)
+	}
 	_, _ = db.Exec("ROLLBACK")
 
 	for _, end := range []func(*sql.Tx) error{(*sql.Tx).Commit, (*sql.Tx).Rollback} {

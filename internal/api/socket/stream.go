@@ -188,7 +188,7 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 	if jobs[0].Type == hrana.MsgOpenCursor { // which is alone, since its stream takes no other request
 		body = database.MarkCursor(body)
 	} else if last := s.closesAfter(jobs, body); last && s.beginsInVain(jobs, body) {
-		return all(failure(database.ErrBeginsInVain.Code, database.ErrBeginsInVain.Message))
+		return all(failure(database.ErrBeginsInVain.Code, "%s", database.ErrBeginsInVain.Message))
 	} else {
 		body = database.MarkLast(body, last)
 	}

@@ -69,10 +69,14 @@ func laterIndex(index, state int64) int64 {
 func (t *Tracker) refuseStray(x *admission.Exchange, index int64, intent database.Intent) admission.Response {
 	var w hrana.Writer
 	w.Reset(nil, false)
-	w.Fail(database.ErrBeginsInVain.Code, leftItsBegin)
+	ends, code := intent.Statements == 1 && intent.MayEnd, hrana.CodeNotApplied
+	if ends { // which must not seem to tell of a transaction
+		code = database.ErrBeginsInVain.Code
+	}
+	w.Fail(code, leftItsBegin)
 	baton := []byte(database.Unbegun)
 	switch {
-	case intent.Statements == 1 && intent.MayEnd:
+	case ends:
 		// The leader holds back the writes of the pool's other connections until it hears of this.
 		r := t.send(&admission.Exchange{Grant: x.Grant, Kind: x.Kind}, database.GoDriver, x.Body)
 		r.Hold.Release()

@@ -32,7 +32,16 @@ func (t *Tracker) doServerless(v Visit) admission.Response {
 	body, cursor := x.Body, x.Kind == database.Cursor
 	baton, rest, ok := cutBaton(body)
 	if ok && baton == nil && v.URLBaton != "" {
-		body = withBaton(database.MarkGap([]byte(v.URLBaton)), rest)
+		baton = database.MarkGap([]byte(v.URLBaton))
+		body = withBaton(baton, rest)
+	}
+	// At a leader of release 0.1.0, no BEGIN frees a stream.
+	if ok && t.o.Controller.OldNodes() && database.IsCutShort(baton) {
+		if intent := intentOf(x.Kind, database.Serverless.Sign(body)); intent.Statements == 1 && intent.Begins() {
+			r := t.send(&admission.Exchange{Grant: x.Grant, Kind: database.PipelineV3}, database.AnyClient, closeCall(baton))
+			r.Hold.Release()
+			body = append([]byte(batonFirst+"null"), rest...)
+		}
 	}
 	x.Body = database.Serverless.Sign(body)
 	if origin == "" && intentOf(x.Kind, x.Body).Opens {

@@ -43,7 +43,8 @@ test("a lost call and a change of leader", async (t) => {
   t.after(cluster.restartKilled);
   const { name, url, authToken } = await cluster.createDatabase();
   const db = connect({ url, authToken });
-  await db.exec("CREATE TABLE t (a); BEGIN; INSERT INTO t VALUES ('earlier')");
+  await db.exec("CREATE TABLE t (a); BEGIN");
+  await db.exec("INSERT INTO t VALUES ('earlier')");
   await assert.rejects(db.run("INSERT INTO t VALUES (? || ?)", [, 1]));
   await cluster.killLeader(name);
   await assert.rejects(db.run("INSERT INTO t VALUES ('later')"), /NOT_APPLIED|OUTCOME_UNKNOWN/);

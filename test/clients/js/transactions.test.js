@@ -68,13 +68,14 @@ for (const route of /** @type {Route[]} */ (["direct", "balancer", "mute proxy"]
 
 test("serverless: a savepoint, a script and the compatible API begin transactions too", async () => {
   const { url, authToken, rows } = await setUp();
-  for (const begin of ["SAVEPOINT s", `SELECT 1; BEGIN; ${insert("first")}`, "BEGIN TRANSACTION READONLY"]) {
+  for (const begin of ["SAVEPOINT s", `SELECT 1; BEGIN | ${insert("first")}`, "BEGIN TRANSACTION READONLY"]) {
     const db = connect({ url, authToken });
-    await db.exec(begin);
+    for (const script of begin.split("|")) await db.exec(script);
     await assert.rejects(db.run(insert("dropped")));
     await assert.rejects(db.run(insert("later")), /NOT_APPLIED|SQLITE_READONLY/);
     await db.exec("ROLLBACK");
   }
+  await assert.rejects(createCompatible({ url, authToken }).executeMultiple(`BEGIN; ${insert("first")}`), /SQLITE_MISUSE/);
   const tx = await createCompatible({ url, authToken }).transaction("write");
   await assert.rejects(tx.execute(insert("dropped")));
   await assert.rejects(tx.execute(insert("later")), /NOT_APPLIED/);
