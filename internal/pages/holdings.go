@@ -233,6 +233,11 @@ func (a *holdings) surplus() *Snapshot {
 	if 2*h.own > h.memory() {
 		return h.snapshots[len(h.snapshots)-1] // there are too many, and the oldest must get to its end
 	}
+	for _, v := range h.snapshots {
+		if v.share.replaced && 2*v.share.deltas > h.memory() {
+			return v // it followed a large write, and to end older ones would free none of that
+		}
+	}
 	return h.snapshots[0] // which holds the most of the past
 }
 

@@ -60,6 +60,8 @@ type queue struct {
 	// Those up to dropped may still be in the first chunk.
 	dropped, last uint64
 	weight        int64
+	// unstaged follows the last commit that was not a step of a staged unit. Those that come after it show nothing.
+	unstaged Position
 }
 
 // A chunk is one large commit, or else a count of references(4) and many of: index(varint) length(varint) delta.
@@ -75,6 +77,9 @@ func (k *chunk) refs() *atomic.Int32 { return (*atomic.Int32)(unsafe.Pointer(&k.
 
 func (q *queue) add(c commit) {
 	q.last, q.weight = c.index, q.weight+c.weight()
+	if h, _, _ := parseHeader(c.delta); !c.isStep() {
+		q.unstaged = Position{c.index, h.version}
+	}
 	if len(c.rest) > 0 || len(c.delta) > MaxCopied {
 		q.chunks = append(q.chunks, chunk{large: &commit{c.index, c.delta, c.rest}, last: c.index})
 		return
@@ -113,6 +118,16 @@ func (q *queue) clone() queue {
 		}
 	}
 	return clone
+}
+
+// cloneThrough is clone without the commits after an index, which must be one that it has.
+func (q *queue) cloneThrough(index uint64) queue {
+	part := *q
+	part.last = index
+	part.chunks = q.chunks[:1+slices.IndexFunc(q.chunks, func(k chunk) bool { return k.last >= index })]
+	part = part.clone()
+	part.chunks[len(part.chunks)-1].last = index
+	return part
 }
 
 // release forgets all commits. It may be repeated.

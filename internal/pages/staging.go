@@ -159,6 +159,32 @@ func (c commit) moves() bool {
 	return h.rewritten > 0
 }
 
+// isStep reports whether a commit is one of the deltas that only append to the file.
+func (c commit) isStep() bool {
+	h, records, err := parseHeader(c.delta)
+	return err == nil && c.delta[0] == format.StagedDelta && h.rewritten == 0 && len(records)+len(c.rest) > 0
+}
+
+// PinUnstaged is [Store.Pin] for a reader that does not look past the end of the database. It leaves out the steps of a
+// unit that is being staged, which it would otherwise keep in memory after their checkpoint.
+func (s *Store) PinUnstaged() *Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pool.mu.Lock()
+	c := s.latest
+	s.pool.mu.Unlock()
+	v, at := new(Snapshot), s.pending.unstaged
+	switch {
+	case at.Index == s.pending.last || c == nil || !c.isOpen.Load() || c.index > max(at.Index, s.base.Index): // as after a crash
+		v.version, v.pending = s.version, s.pending.clone()
+	case at.Index > s.base.Index:
+		v.version, v.pending = at.Version, s.pending.cloneThrough(at.Index)
+	default:
+		v.version = s.base.Version
+	}
+	return s.pin(v)
+}
+
 // noteStaged follows the commit of a staged delta. It needs s.mu.
 func (s *Store) noteStaged(c commit) {
 	if s.staged += c.size(); s.staged >= stagedMemory || c.moves() {

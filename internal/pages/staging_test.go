@@ -158,3 +158,58 @@ func TestStagingWaitsForItsCheckpoints(t *testing.T) {
 		}
 	}
 }
+
+// stageRewrite commits the steps of a write that changes every block, calls between after each, and returns the last delta.
+func stageRewrite(t *testing.T, s *Store, index *uint64, between func()) []byte {
+	d := s.Head().Draft(anyRoom)
+	defer d.Close()
+	_, err := d.WriteAt(fill(rand.New(rand.NewPCG(7, 7)), make([]byte, s.Size())), 0)
+	must(t, err)
+	staging, err := d.Seal()
+	must(t, err)
+	for staging.Left() > 0 {
+		delta, err := staging.Next(blockSize << (*index % 5))
+		must(t, err)
+		*index++
+		s.Commit(*index, delta)
+		between()
+	}
+	return staging.Last()
+}
+
+func TestAWriteThatIsStagedEndsNoSnapshot(t *testing.T) {
+	want := randomBlocks(600)
+	s := install(t, NewPool(disk.NewMem(newRand()), Options{MaxReplayBytes: 200 * blockSize}), "d", want)
+	h, index := s.Head(), uint64(1)
+	want[5]++
+	write(t, h, 5, want[5:6])
+	s.Commit(index, h.Seal())
+	h.Close()
+	var snapshots []*Snapshot
+	stageRewrite(t, s, &index, func() {
+		if snapshots = append(snapshots, s.PinUnstaged()); index%20 == 0 {
+			_, err := s.Checkpoint(index, CacheAll)
+			must(t, err)
+		}
+	})
+	for i, v := range snapshots {
+		got, err := readAll(v)
+		if v.Close(); err != nil || !bytes.HasPrefix(got, want) || versionOf(got) != v.Version() {
+			t.Fatalf("snapshot %d shows another file: %v", i, err)
+		}
+	}
+}
+
+func TestASnapshotThatKeepsALargeWriteGoesBeforeOlderOnes(t *testing.T) {
+	s := install(t, NewPool(disk.NewMem(newRand()), Options{MaxReplayBytes: 200 * blockSize}), "d", randomBlocks(300))
+	older, index := s.PinUnstaged(), uint64(0)
+	defer older.Close()
+	last := stageRewrite(t, s, &index, func() {})
+	s.Commit(index+1, last)
+	newer := s.PinUnstaged()
+	defer newer.Close()
+	_, err := s.Checkpoint(index+1, CacheAll)
+	if must(t, err); !stillOpen(t, older) || stillOpen(t, newer) {
+		t.Error("the older one was ended, or neither")
+	}
+}

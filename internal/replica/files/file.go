@@ -281,7 +281,7 @@ func (f *File) Pin() (*pages.Snapshot, uint64) { return f.open().Pin().ForCopyin
 // PinForQuery returns a snapshot of a readable file, to be read in any order.
 func (f *File) PinForQuery() *pages.Snapshot {
 	f.KeepAwake()
-	return f.open().Pin()
+	return f.open().PinUnstaged()
 }
 
 // Digest calls done with the hash of the file at a recent mark.
