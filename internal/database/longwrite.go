@@ -61,7 +61,7 @@ func (p *writePacer) pace() error {
 	goesOn := p.write.Yield(used, p.patience-preempted)
 	p.at, p.clock, p.waitedElsewhere = m.now(), clock, false
 	waited := preempted + p.at - now
-	p.patience -= waited
+	p.patience, p.x.started = p.patience-waited, p.x.started+waited
 	if conn.Excuse(waited); !goesOn {
 		return errStarved
 	}

@@ -2,10 +2,13 @@
 
 **The problem.** The kernel shared a CPU equally among long writes, so [ten that needed 6 s each all ran out of time](../bugs/slow-writes-at-once-all-time-out.md).
 
-**The rule.** After 8 ms of work a write runs only in its turns, one write for each CPU (`database/timeshare/writes.go`). Turns go alternately to the oldest and to the one that has had least.
-The oldest gets half of the CPU beside one other, and three quarters beside three or more. A write gives its slot up while it waits for the disk or for memory, and loses it after 100 ms inside one function.
+**The rule.** After 8 ms of work a write runs only in its turns, one write for each CPU (`database/timeshare/writes.go`). Every other turn goes to the oldest, and the rest alternately to the one that has had least and the one that has waited longest.
+The oldest gets half of the CPU, and three quarters once three others are 2 s old. A write gives its slot up while it waits for the disk or for memory, and loses it after 100 ms inside one function.
 
-Only this was built. The others were rejected on paper.
+**A wrong guess.** At first all those other turns went to the one that had had least. The tester of overload showed within minutes that two databases with writes of 50 ms then starve
+one of 0.3 s for as long as an older one runs (middling-write-starves; `timeshare.TestAStreamOfBriefWritesStarvesNoLongerOne`).
+
+These were rejected on paper:
 
 | Option | Why not |
 |---|---|

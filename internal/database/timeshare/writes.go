@@ -7,24 +7,24 @@ import (
 )
 
 const (
-	// writeTurn is processor time. The oldest write's turn is as long as those of all that wait together, up to
-	// oldestWeight times.
-	writeTurn, oldestWeight = 16 * time.Millisecond, 3
+	// writeTurn is processor time. The oldest write's turn is as long as those of all others together that are older than
+	// lateAfter, up to oldestWeight times.
+	writeTurn, lateAfter, oldestWeight = 16 * time.Millisecond, 2 * time.Second, 3
 	// A write that has been silent for silentAfter, as inside one function, keeps its thread but not its slot.
 	silentAfter = 100 * time.Millisecond
 )
 
 // Writes has long writes take turns, as few at once as there are processors. Every other turn goes to the oldest, so
-// that some finish however many there are. The rest go to the one that has had least, so that a brief write never
-// waits for the end of an endless one. It is safe for concurrent use.
+// that some finish however many there are. The rest go alternately to the one that has had least, so that a brief write
+// ends soon, and to the one that has waited longest, so that brief ones starve nobody. It is safe for concurrent use.
 type Writes struct {
 	slots int
 
 	mu        sync.Mutex
 	line      []*Write // oldest first
 	running   []*Write // those that have a slot
-	oldestDue bool
-	reviewing bool // a review is scheduled
+	turns     int      // that have begun
+	reviewing bool     // a review is scheduled
 }
 
 // NewWrites returns a line in which so many run at once.
@@ -32,10 +32,10 @@ func NewWrites(slots int) *Writes { return &Writes{slots: slots} }
 
 // A Write belongs to one goroutine. Its fields are guarded by Writes.mu.
 type Write struct {
-	q             *Writes
-	used, turnEnd time.Duration
-	heardAt       time.Time
-	waiting       bool
+	q                 *Writes
+	used, turnEnd     time.Duration
+	joinedAt, heardAt time.Time
+	waiting           bool
 	// While it waits, it is refused at deadline unless it is among the oldest, and woken once ended says so.
 	deadline time.Time
 	ended    func() bool
@@ -44,7 +44,7 @@ type Write struct {
 
 // Join adds a write, which must Leave. Any goroutine may call ended.
 func (q *Writes) Join(ended func() bool) *Write {
-	w := &Write{q: q, ended: ended, woken: make(chan bool, 1)}
+	w := &Write{q: q, joinedAt: time.Now(), ended: ended, woken: make(chan bool, 1)}
 	q.locked(func() { q.line = append(q.line, w) })
 	return w
 }
@@ -101,19 +101,21 @@ func (q *Writes) locked(change func()) {
 func (q *Writes) startTurn() bool {
 	var next *Write
 	for _, w := range q.line {
-		if w.waiting && (next == nil || !q.oldestDue && w.used < next.used) {
+		if w.waiting && (next == nil || q.turns%4 == 0 && w.used < next.used ||
+			q.turns%4 == 2 && w.heardAt.Before(next.heardAt)) {
 			next = w
 		}
 	}
 	if next == nil {
 		return false
 	}
-	turn := writeTurn
-	if q.oldestDue {
-		turn *= time.Duration(min(max(len(q.line)-q.slots, 1), oldestWeight))
+	now, late := time.Now(), 0
+	for q.turns%2 == 1 && late < min(oldestWeight, len(q.line)-q.slots) && now.Sub(q.line[q.slots+late].joinedAt) > lateAfter {
+		late++
 	}
-	next.turnEnd, next.heardAt = next.used+turn, time.Now()
-	q.running, q.oldestDue = append(q.running, next), !q.oldestDue
+	next.turnEnd, next.heardAt = next.used+time.Duration(max(late, 1))*writeTurn, now
+	q.running = append(q.running, next)
+	q.turns++
 	next.wake(true)
 	return true
 }

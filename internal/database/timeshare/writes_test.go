@@ -8,10 +8,11 @@ import (
 	"time"
 )
 
+const step = 4 * time.Millisecond
+
 // race starts writes that need so much work, in that order, on one processor. It returns when each ended, and
 // minus that for one that was refused.
 func race(t *testing.T, patience time.Duration, work ...time.Duration) []time.Duration {
-	const step = 4 * time.Millisecond
 	ended := make([]time.Duration, len(work))
 	synctest.Test(t, func(t *testing.T) {
 		q, began := NewWrites(1), time.Now()
@@ -61,6 +62,33 @@ func TestABriefWriteDoesNotWaitForLongOnes(t *testing.T) {
 	if ended := race(t, time.Hour, 5*time.Second, 5*time.Second, brief); ended[2] < 0 || ended[2] > 8*brief {
 		t.Error(ended)
 	}
+}
+
+func TestAStreamOfBriefWritesStarvesNoLongerOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, began := NewWrites(1), time.Now()
+		write := func(work time.Duration) {
+			w := q.Join(func() bool { return false })
+			defer w.Leave()
+			for ; work > 0 && w.Yield(step, time.Hour); work -= step {
+				time.Sleep(step)
+			}
+		}
+		var others sync.WaitGroup
+		others.Go(func() { write(10 * time.Second) })
+		time.Sleep(step)
+		for range 2 {
+			others.Go(func() {
+				for time.Since(began) < 10*time.Second {
+					write(50 * time.Millisecond)
+				}
+			})
+		}
+		if write(300 * time.Millisecond); time.Since(began) > 3*time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		others.Wait()
+	})
 }
 
 func TestAWriteThatIsSilentOrStandsAsideKeepsNobodyWaiting(t *testing.T) {
