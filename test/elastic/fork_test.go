@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // startForkable returns a fleet whose disks can be restored unnoticed.
@@ -131,23 +130,23 @@ func TestANodeThatReturnsFromAnotherHistoryLeavesTheBackupOn(t *testing.T) {
 	f := startForkable(t)
 	n1, n2 := f.Nodes[0], f.Nodes[1]
 	f.fork(func() {
-		harness.Kill(n1, n2)
-		for _, n := range []*harness.Node{n1, n2} {
-			n.Start()
-			f.awaitSuccess(n, "node", "confirm", n.Name) // which is harmless
-		}
-		for range 8 {
+		for range 3 { // so that this history leaps further than the living one
+			harness.Kill(n1, n2)
+			for _, n := range []*harness.Node{n1, n2} {
+				n.Start()
+				f.awaitSuccess(n, "node", "confirm", n.Name) // which is harmless
+			}
 			f.revokeToken(n1)
 		}
 	})
 	f.awaitSuccess(n2, "backup", "start", "file://"+bucket)
-	n1.Start()
-	var broken error
-	for end := time.Now().Add(20 * time.Second); broken == nil && time.Now().Before(end); time.Sleep(time.Second) {
+	f.rejoin()
+	for _, n := range f.Nodes {
+		f.revokeToken(n) // which leaves all with one topology
 		var backup struct{ State string }
-		if n2.Admin(http.MethodGet, "/v1/backup", nil, &backup) == nil && backup.State == "off" {
-			broken = errors.New("the backup is off")
+		f.Eventually("the backup's state", func() error { return n.Admin(http.MethodGet, "/v1/backup", nil, &backup) })
+		if backup.State == "off" {
+			t.Errorf("the backup is off at %s", n)
 		}
 	}
-	knownbug.ExpectRace(t, "returning-node-undoes-later-changes", broken)
 }

@@ -16,23 +16,32 @@ import (
 func (m *Members) ReadRoot(ctx context.Context) (version uint64, err error) {
 	v := m.View()
 	results, err := m.Open(v.Root).Steps(ctx, hrana.SQL(
-		`SELECT version, CASE WHEN version > ? THEN document END FROM topology`, v.Version))
+		`SELECT version, CASE WHEN version != ? THEN document END FROM topology`, v.Version))
 	if err != nil {
 		return 0, systemsql.Harmless(err)
 	}
 	row := results[0].Rows[0]
-	if row[1].Type == hrana.Text {
+	if version = uint64(row[0].Int); row[1].Type == hrana.Text {
 		t, err := m.decode(row[1].Bytes)
 		if err != nil {
 			return 0, err
 		}
+		if t.PartsFrom(v.Topology) {
+			t = ahead(t, v.Topology)
+			if err := m.swapRoot(ctx, version, t); err != nil {
+				return 0, systemsql.Harmless(err)
+			}
+			version = t.Version
+		}
 		if m.Adopt(t); m.View().Version < t.Version {
 			// Its name is another's, so it keeps an old view. An edit of that would undo all since.
 			return 0, fmt.Errorf("%w: this node was removed from the cluster", outcome.ErrRefused)
+		} else if t.PartsFrom(m.View().Topology) { // which a peer has supplied meanwhile
+			return m.ReadRoot(ctx)
 		}
 	}
 	m.informed.Store(true)
-	return uint64(row[0].Int), nil
+	return version, nil
 }
 
 // An amendment edits the topology. It may run more than once, and must not edit if it fails.
@@ -83,6 +92,15 @@ func (m *Members) tryToAmend(ctx context.Context, batch []*amendment) error {
 	if !t.Succeed(base.Topology) {
 		return nil
 	}
+	if err := m.swapRoot(ctx, version, t); err != nil {
+		return err
+	}
+	m.Adopt(t)
+	return nil
+}
+
+// swapRoot commits a topology, if the root still has some version.
+func (m *Members) swapRoot(ctx context.Context, version uint64, t *topology.Topology) error {
 	results, err := m.Open(t.Root).Steps(ctx, hrana.SQL(
 		`UPDATE topology SET version = ?, document = ? WHERE version = ?`,
 		t.Version, string(t.Encode()), version))
@@ -92,7 +110,6 @@ func (m *Members) tryToAmend(ctx context.Context, batch []*amendment) error {
 	if results[0].AffectedRows == 0 {
 		return fmt.Errorf("%w: other nodes keep changing the topology", outcome.ErrNotApplied)
 	}
-	m.Adopt(t)
 	return nil
 }
 

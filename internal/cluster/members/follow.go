@@ -97,7 +97,7 @@ func (m *Members) Run(ctx context.Context) error {
 		}
 		// Only the root's cell asks it, and reports tell the others. A death in another cell is not noticed
 		// here, so the root's leader looks whenever the root has changed.
-		near := v.Self.Cell == v.Root.Cell || slices.Contains(v.Root.Nodes, m.Self.Name)
+		near := v.nearRoot()
 		if near && len(v.Shares) > 1 {
 			if s, ok := m.Host.Status(v.Root.Group); ok && s.Leading && s.Applied != rootIndex {
 				rootIndex = s.Applied
@@ -179,7 +179,9 @@ func (m *Members) refresh(ctx context.Context) bool {
 }
 
 // Pull adopts another node's topology if that is newer, and reports whether it has seen it.
-func (m *Members) Pull(ctx context.Context, node string) bool {
+func (m *Members) Pull(ctx context.Context, node string) bool { return m.pull(ctx, node, false) }
+
+func (m *Members) pull(ctx context.Context, node string, insisted bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	v := m.View()
@@ -189,8 +191,7 @@ func (m *Members) Pull(ctx context.Context, node string) bool {
 			if slices.Contains(v.Mates, node) {
 				m.fromMate.Store(t.Version)
 			}
-			m.Adopt(t)
-			return true
+			return m.weigh(ctx, t, insisted)
 		}
 		u, err = callTopology.Call(ctx, m.Peers, node, 0)
 	}
@@ -202,8 +203,7 @@ func (m *Members) Pull(ctx context.Context, node string) bool {
 		m.Log.Error("cannot use a peer's topology", "peer", node, "error", err)
 		return false
 	}
-	m.Adopt(t)
-	return true
+	return m.weigh(ctx, t, insisted)
 }
 
 // An update is empty for a node that is not behind.
@@ -271,7 +271,7 @@ func (m *Members) follow(ctx context.Context, o offer) (rpc.None, error) {
 		return rpc.None{}, fmt.Errorf("%w: %s has not joined its cluster yet", outcome.ErrNotApplied, m.Self.Name)
 	}
 	if m.View().Version < o.Version {
-		m.Pull(ctx, o.Node)
+		m.pull(ctx, o.Node, true)
 	}
 	if m.View().Version < o.Version {
 		return rpc.None{}, fmt.Errorf("%s cannot fetch the topology from %s", m.Self.Name, o.Node)

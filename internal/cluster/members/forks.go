@@ -2,6 +2,7 @@ package members
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -10,11 +11,16 @@ import (
 	"github.com/flotilla-db/flotilla/internal/format"
 )
 
-// If a disk that an operator has confirmed was old, the root goes on from an earlier topology, and nodes
-// that are away have later ones. Nodes adopt the highest version, so the living history must get ahead
-// of those. Whichever topology gives way, its revocations are kept.
+// If an old disk has been believed, the root goes on from an earlier topology, and nodes that are away have later
+// ones. Nodes adopt the highest version, so the living history must get ahead of those:
+//
+//  1. The version leaps after each start that may have been such a disk's.
+//  2. A later version that lacks a node's last leap is of another history. The node does not adopt it, but asks the
+//     root, whose history is the living one. That then leaps past the other.
+//
+// Whichever topology gives way, its revocations are kept.
 
-// outrunForks does that after a confirmation of this node's disk.
+// outrunForks takes step 1, if this node's start was confirmed by an operator, or admitted beside a silent keeper.
 func (m *Members) outrunForks(ctx context.Context) {
 	const poll = 100 * time.Millisecond
 	s := m.Host.Stats()
@@ -24,17 +30,49 @@ func (m *Members) outrunForks(ctx context.Context) {
 		}
 	}
 	// Only a cluster that records them can tell whether a crash has cut this short after an earlier confirmation.
-	due := func(t *topology.Topology) bool {
+	confirmed := func(t *topology.Topology) bool {
 		return s.Confirmation != 0 && t.Confirmed[m.Self.Name] != s.Confirmation && (s.JustConfirmed || t.Allows(format.Third))
 	}
+	unwitnessed := s.KeeperWasSilent && m.View().nearRoot()
+	due := func(t *topology.Topology) bool { return unwitnessed || confirmed(t) }
 	edit := func(t *topology.Topology) error {
 		if due(t) {
-			t.OutrunFork(m.Self.Name, s.Confirmation)
+			t.OutrunFork(rand.Uint64())
+		}
+		if confirmed(t) {
+			t.NoteConfirmation(m.Self.Name, s.Confirmation)
 		}
 		return nil
 	}
-	for due(m.View().Topology) && m.Amend(ctx, edit) != nil && work.Sleep(ctx, poll) {
+	// The read comes first, so that no other amendment waits behind this one for a root that is away.
+	for due(m.View().Topology) && (!m.refresh(ctx) || m.Amend(ctx, edit) != nil) && work.Sleep(ctx, poll) {
 	}
+}
+
+// weigh takes step 2 for a peer's topology, and reports whether the view then has that version or a later one.
+// With insisted, it does without a root that is silent, as the rescue of that root must.
+func (m *Members) weigh(ctx context.Context, offered *topology.Topology, insisted bool) bool {
+	if m.View().PartsFrom(offered) && m.refresh(ctx) {
+		return m.Amend(ctx, func(t *topology.Topology) error {
+			if t.PartsFrom(offered) {
+				t.Supersede(offered, rand.Uint64())
+			}
+			return nil
+		}) == nil
+	}
+	if m.View().PartsFrom(offered) && !insisted {
+		return false
+	}
+	m.Adopt(offered)
+	return true
+}
+
+// ahead returns the version with which a root's own topology supersedes one that this node has.
+func ahead(root, abandoned *topology.Topology) *topology.Topology {
+	t := root.Clone()
+	t.Supersede(abandoned, rand.Uint64())
+	t.Succeed(root)
+	return t
 }
 
 // noteForgotten keeps the revocations of a view that a topology of another history is about to replace.

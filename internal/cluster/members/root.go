@@ -40,15 +40,20 @@ func (m *Members) ReplaceRoot(ctx context.Context, old uint64, root topology.Sys
 	var results []hrana.Result
 	err := systemsql.Retry(ctx, func() (err error) {
 		results, err = m.Open(root).Transaction(ctx, rootSchema,
-			hrana.SQL(`SELECT document FROM topology WHERE version > ?`, base.Version))
+			hrana.SQL(`SELECT document FROM topology WHERE version != ?`, base.Version))
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for _, row := range results[1].Rows { // whoever committed that may have told nobody
-		if base, err = topology.Decode(row[0].Bytes); err != nil {
+	for _, row := range results[1].Rows {
+		switch kept, err := topology.Decode(row[0].Bytes); {
+		case err != nil:
 			return err
+		case kept.Version > base.Version: // whoever committed that may have told nobody
+			base = kept
+		case kept.PartsFrom(base):
+			base = ahead(kept, base)
 		}
 	}
 	t := base.Clone()

@@ -102,6 +102,8 @@ type machine struct {
 	awaited []multiraft.PeerDisk
 	// asksUntil is when it begins to say so.
 	asksUntil time.Time
+	// keeperWasSilent is said of its starts.
+	keeperWasSilent bool
 	// startsIn is how long it is down when it retires.
 	startsIn time.Duration
 

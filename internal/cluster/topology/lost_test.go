@@ -1,6 +1,10 @@
 package topology
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/format"
+)
 
 func TestGiveUp(t *testing.T) {
 	before := New("test", []Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}})
@@ -20,5 +24,30 @@ func TestGiveUp(t *testing.T) {
 	if err := after.Retire("a", Removed); err != nil || after.Join(Node{Name: "a"}) != nil ||
 		after.GivenUp("a") || !after.Disowns(id) {
 		t.Errorf("a new node of that name: %+v, %v", after, err)
+	}
+}
+
+func TestOnlyAnotherHistoryIsPartedFrom(t *testing.T) {
+	leapt := func(from *Topology, times int, luck uint64) *Topology {
+		next := from.Clone()
+		for range times {
+			next.OutrunFork(luck)
+		}
+		return next
+	}
+	first := &Topology{Version: 2, ClusterVersion: format.Third}
+	common := leapt(first, 2, 0)
+	living, abandoned := leapt(common, 1, 1), leapt(common, 3, 2)
+	if !living.PartsFrom(abandoned) {
+		t.Error("another history passes for a later version")
+	}
+	rescued := abandoned.Clone()
+	rescued.Root.Group++
+	if first.PartsFrom(living) || common.PartsFrom(abandoned) || living.PartsFrom(leapt(living, 2*keptLeaps, 3)) ||
+		living.PartsFrom(rescued) {
+		t.Error("a later version is taken for another history")
+	}
+	if living.Supersede(abandoned, 4); living.Version <= abandoned.Version {
+		t.Error("the abandoned history is still ahead")
 	}
 }

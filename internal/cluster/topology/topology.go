@@ -48,6 +48,8 @@ type Topology struct {
 	Disowned []Identity `json:"disowned,omitempty"`
 	// Confirmed has the last confirmation of each node's disk that the version has leapt for.
 	Confirmed map[string]uint64 `json:"confirmed,omitempty"`
+	// Leaps are the last versions to which it has leapt for a possible fork. It is empty before format.Third.
+	Leaps []uint64 `json:"leaps,omitempty"`
 	// Founding is a digest of the --init that the cluster was founded with. Older ones have none.
 	Founding string `json:"founding,omitempty"`
 	// Migrations changes with the released migrations, so that no cell has to poll the root for them.
