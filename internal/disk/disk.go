@@ -59,6 +59,11 @@ type FS interface {
 	SyncDir(dir string) error
 	// Space returns the bytes that are free, and the size of the disk.
 	Space() (free, total int64, err error)
+	// Changed returns when anyone last wrote to a file or renamed it, in nanoseconds. It is only a hint:
+	// the clock may have been set back, and a power loss may undo it.
+	Changed(path string) (int64, error)
+	// Touch counts as such a change.
+	Touch(path string) error
 }
 
 // File is an open file. It is safe for concurrent use.

@@ -42,6 +42,7 @@ type Mem struct {
 	capacity int64
 	used     int64 // the sizes of all files that have a name
 	handles  int
+	clock    int64 // counts the changes of files
 	fault    func(Op, string) error
 }
 
@@ -52,6 +53,7 @@ type inode struct {
 	now, durable contents
 	unsynced     []change // turn durable into now
 	unlinked     bool
+	changed      int64 // by Mem.clock
 }
 
 func newDir() *inode {
@@ -200,7 +202,7 @@ func (m *Mem) Clone() *Mem {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	copies := inodeCopies{}
-	c := &Mem{rng: m.rng, root: copies.of(m.root), capacity: m.capacity, used: m.used}
+	c := &Mem{rng: m.rng, root: copies.of(m.root), capacity: m.capacity, used: m.used, clock: m.clock}
 	for _, u := range m.unsynced {
 		u.from.dir, u.to.dir, u.node = copies.of(u.from.dir), copies.of(u.to.dir), copies.of(u.node)
 		c.unsynced = append(c.unsynced, u)
@@ -217,7 +219,7 @@ func (copies inodeCopies) of(n *inode) *inode {
 	c := &inode{
 		names: maps.Clone(n.names), durableNames: maps.Clone(n.durableNames),
 		now: n.now.clone(), durable: n.durable.clone(),
-		unsynced: slices.Clone(n.unsynced), unlinked: n.unlinked,
+		unsynced: slices.Clone(n.unsynced), unlinked: n.unlinked, changed: n.changed,
 	}
 	copies[n] = c
 	for _, names := range []map[string]*inode{c.names, c.durableNames} {
@@ -334,6 +336,7 @@ func (m *Mem) Rename(from, to string) error {
 		source, _ := m.slot(from)
 		delete(source.dir.names, source.name)
 		target.dir.names[target.name] = n
+		m.touch(n)
 		m.unsynced = append(m.unsynced, nameChange{from: source, to: target, node: n})
 		return nil
 	})
@@ -426,4 +429,30 @@ func (m *Mem) Space() (free, total int64, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return max(m.capacity-m.used, 0), m.capacity, nil
+}
+
+// Changed implements FS.
+func (m *Mem) Changed(name string) (int64, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n := m.find(name); n != nil {
+		return n.changed, nil
+	}
+	return 0, syscall.ENOENT
+}
+
+// Touch implements FS.
+func (m *Mem) Touch(name string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n := m.find(name); n != nil {
+		m.touch(n)
+		return nil
+	}
+	return syscall.ENOENT
+}
+
+func (m *Mem) touch(n *inode) {
+	m.clock++
+	n.changed = m.clock
 }

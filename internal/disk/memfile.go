@@ -171,6 +171,7 @@ func (f *memFile) WriteAt(p []byte, off int64) (n int, err error) {
 			b := now.edit(at / Alignment)
 			n += copy(b[at%Alignment:], p[n:])
 			now.size = max(now.size, end)
+			f.disk.touch(f.node)
 			f.node.unsynced = append(f.node.unsynced, change{at, end, b})
 		}
 		return nil
@@ -186,6 +187,7 @@ func (f *memFile) resize(size int64) error {
 		return err
 	}
 	f.node.now.resize(size)
+	f.disk.touch(f.node)
 	f.node.unsynced = append(f.node.unsynced, change{to: size})
 	return nil
 }

@@ -161,6 +161,17 @@ func (o osFS) Space() (free, total int64, err error) {
 	return free, total, nil
 }
 
+// Changed is not the time of modification, which cp -p and mv preserve.
+func (o osFS) Changed(path string) (int64, error) {
+	var st unix.Stat_t
+	err := unix.Stat(o.path(path), &st)
+	return st.Ctim.Nano(), err
+}
+
+func (o osFS) Touch(path string) error {
+	return o.guarded(func() error { return unix.Utimes(o.path(path), nil) })
+}
+
 // Reserve returns how much of a disk is kept from tenants, unless that is set.
 func Reserve(total int64) int64 { return min(total/16, 1<<30) }
 

@@ -37,3 +37,4 @@ func (readOnlyFS) Rename(string, string) error { return syscall.EROFS }
 func (readOnlyFS) RemoveAll(string) error      { return syscall.EROFS }
 func (readOnlyFS) MkdirAll(string) error       { return syscall.EROFS }
 func (readOnlyFS) SyncDir(string) error        { return syscall.EROFS }
+func (readOnlyFS) Touch(string) error          { return syscall.EROFS }

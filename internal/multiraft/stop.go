@@ -61,6 +61,9 @@ func (e *Engine) Shutdown(done func()) {
 	e.Leave()
 	e.closing, e.stop.since = true, e.loop.Now()
 	e.all.Each(func(g *group) { g.final.begin() })
+	if !e.stop.restart && e.identity.Admitted() {
+		e.files.CheckAgain()
+	}
 	e.stop.tick()
 }
 

@@ -70,6 +70,9 @@ func (p *Pool) Repair(dir string) *Repair { return &Repair{pool: p, dir: dir} }
 
 // Survey finds out what there is, for a store that is sound at a position.
 func (r *Repair) Survey(name string, at Position) error {
+	if err := r.pool.vet(r.dir, name, at, r.interrupted.Load); err != nil {
+		return err
+	}
 	c := &checkpoint{store: r.pool.Store(r.dir, name, at)}
 	if err := c.load(); err != nil {
 		return err
@@ -86,6 +89,7 @@ func (r *Repair) Survey(name string, at Position) error {
 	if err := r.pool.fs.SyncDir(r.dir); err != nil {
 		return err
 	}
+	defer r.pool.Vouch(r.dir)
 	return r.data.Truncate(r.old.version.Size)
 }
 
@@ -305,6 +309,7 @@ func (r *Repair) Abort() {
 	if r.temp == nil {
 		return
 	}
+	defer r.pool.Vouch(r.dir) // or else the file is out of use already
 	fsys := r.pool.fs
 	_ = fsys.RemoveAll(path.Join(r.dir, tempName))
 	// Without a sync a finished one could come back, so name.db then keeps what that relies on.

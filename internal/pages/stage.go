@@ -132,7 +132,9 @@ func (p *Pool) Install(dir, name string, v Version) error {
 		return f.Close()
 	}
 	err := p.fs.Rename(path.Join(dir, stagedName), dataPath(dir, name))
-	if errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		p.Vouch(dir)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		var f disk.File
 		if f, err = p.fs.Open(dataPath(dir, name), disk.Existing); err == nil {
 			err = f.Close()

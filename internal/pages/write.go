@@ -124,6 +124,10 @@ func (s *Store) write(work func(*writer) error) (Outcome, error) {
 		writers.Put(w)
 	}()
 	err := w.from.open()
+	if err == nil && !s.vetted {
+		err = s.pool.vet(s.dir, s.name, s.position(), s.closed.Load)
+		s.vetted = err == nil
+	}
 	if err == nil {
 		err = w.secureNames()
 	}
@@ -390,6 +394,7 @@ func (w *writer) trim() (plain bool, _ error) {
 	size, err := data.Size()
 	if err == nil && size > needed {
 		size, s.sized, err = needed, false, data.Truncate(needed)
+		s.pool.Vouch(s.dir)
 	}
 	s.reached.Store(size)
 	plain = size == w.from.version.Size && w.from.hot.File == nil && len(s.unsure) == 0

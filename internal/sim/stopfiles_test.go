@@ -10,7 +10,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // stopTruthfully stops a node. If it calls its files complete, they must be.
@@ -77,27 +76,46 @@ func (s *scene) stopCTwice() (old *disk.Mem) {
 	return old
 }
 
+// putFileBack gives c an older name.db, at the size of the present one.
+func (s *scene) putFileBack(old *disk.Mem) {
+	for _, name := range s.c.files(s.db.dir()) {
+		if earlier, err := disk.ReadFile(old, name); err == nil && strings.HasSuffix(name, ".db") {
+			content, err := disk.ReadFile(s.c.disk, name)
+			clear(content)
+			copy(content, earlier)
+			s.expect(errors.Join(err, disk.WriteFile(s.c.disk, name, content)), nil)
+		}
+	}
+}
+
+// expectNoOldFile stops c, which must not leave that file under its name and call the stop clean.
+func (s *scene) expectNoOldFile() {
+	engine := s.c.process.engine
+	s.shutDown(s.c)
+	s.until("the stop", func() bool { return s.c.process == nil })
+	named := slices.ContainsFunc(s.c.files(s.db.dir()), func(name string) bool { return strings.HasSuffix(name, ".db") })
+	s.check(engine.Unfinished() != nil || !named || s.plainFile(s.c) == s.db.tip, "the stop is clean, and the file lacks a write")
+}
+
 func TestStopBesideAFileThatWasPutBackAlone(t *testing.T) {
-	var broken error
-	performSeed(t, 0, func(s *scene) {
+	for _, life := range []time.Duration{0, 10 * time.Second} {
+		perform(t, func(s *scene) {
+			s.putFileBack(s.stopCTwice())
+			s.c.boot()
+			s.run(life)
+			s.expectNoOldFile()
+		})
+	}
+}
+
+func TestStopBesideAFileThatWasPutBackUnderARunningNode(t *testing.T) {
+	perform(t, func(s *scene) {
 		old := s.stopCTwice()
-		for _, name := range s.c.files(s.db.dir()) {
-			if earlier, err := disk.ReadFile(old, name); err == nil && strings.HasSuffix(name, ".db") {
-				content, err := disk.ReadFile(s.c.disk, name)
-				clear(content)
-				copy(content, earlier) // so its size stays
-				s.expect(errors.Join(err, disk.WriteFile(s.c.disk, name, content)), nil)
-			}
-		}
 		s.c.boot()
-		engine := s.c.process.engine
-		s.shutDown(s.c)
-		s.until("the stop", func() bool { return s.c.process == nil })
-		if engine.Unfinished() == nil && s.plainFile(s.c) != s.db.tip {
-			broken = errors.New("the stop is clean, and the file lacks a write")
-		}
+		s.run(10 * time.Second)
+		s.putFileBack(old)
+		s.expectNoOldFile()
 	})
-	knownbug.Expect(t, "stop-exits-0-beside-an-older-file-alone", broken)
 }
 
 func TestStopBesideAFileThatWasPutBackLeavesNoOldFile(t *testing.T) {

@@ -11,4 +11,6 @@ A would then have the same disk, and no objection. That is the price of [keepers
 
 **What is left to try.** Dropping a keeper sooner than after 10 s narrows the window, but never to nothing. It also leaves a list of one after each ordinary restart, and that keeper's next pause then stops the node.
 
+Nor does a goodbye from C make that free. B would end with A as its only keeper whenever a cluster is stopped in turn. If A then never started again, `node confirm` would no longer do, and its disk would have to be given up.
+
 **Test.** `sim.TestANodeOfThreeRestartsJustAfterAnotherDied`.

@@ -1,13 +1,18 @@
-# A stop exits 0 beside an older `NAME.db` that was put back without its folder
+# A stop exited 0 beside an older `NAME.db` that was put back without its folder
 
-Status: open
+Status: fixed
 
-**Found by.** The tester of [the fix for whole folders](stop-exits-0-beside-an-unjudged-file.md).
+**Found by.** The tester of [the fix for whole folders](stop-exits-0-beside-an-unjudged-file.md), who also saw it with a folder that was put back under a running node.
 
-**How it shows.** An older file of the same size is copied over that of a stopped node. The node starts and stops with exit code 0, and the file has 1 of 10 rows.
+**How it showed.** An older file of the same size was copied over that of a stopped node. The node started and stopped with exit code 0, and the file had 1 of 10 rows.
 
-**Cause.** The check after a start reads the manifest, and no page. So this is found only as rot is: by use, or by the search for it.
+**Cause.** The check after a start read the manifest, and no page. So this was found only as rot is: by use, or by the search for it.
 
-**To try.** Record a plain file's modification time, and read the file whole if that has changed.
+**Fix.** A manifest is written after its file. A file whose ctime is later is therefore read whole (`pages/touched.go`): after a start, before a stop, and before a checkpoint or a repair would hide the change under
+a new manifest. The manifest is then touched, so no format changes. The ctime, unlike the mtime, shows `cp -p` and `mv` too. A stop repeats the check of the start for each loaded replica whose file is closed.
 
-**Test.** `sim.TestStopBesideAFileThatWasPutBackAlone` is expected to fail.
+A clock that is set back can hide a change, which is then found as before.
+
+**Test.** `sim.TestStopBesideAFileThatWasPutBackAlone`, `sim.TestStopBesideAFileThatWasPutBackUnderARunningNode`, `pages.TestNoCheckpointHidesAFileThatWasPutBack`.
+
+**Cost.** Not timed. SIGTERM reads one header for each quiet file. A file is read once more after a crash in its checkpoint, after a copy of the directory, and if 0.1.0 had received it and never written to it.
