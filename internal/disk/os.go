@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -118,7 +120,10 @@ func (o osFS) Open(path string, mode Mode) (File, error) {
 		return nil, err
 	}
 	file := &osFile{File: f, fd: f.Fd(), direct: mode&Direct != 0}
-	file.exact = mode == Create && file.overallocates()
+	if mode&Create != 0 {
+		overallocates, tellsLate := file.habits()
+		file.exact, file.late = mode == Create && overallocates, tellsLate
+	}
 	if mode&Scattered != 0 {
 		file.adviseScattered()
 	}
@@ -206,8 +211,10 @@ type osFile struct {
 	*os.File
 	fd     uintptr
 	direct bool
-	// exact has each write that makes it larger allocate first. See overallocates.
-	exact bool
+	// exact has each write that makes it larger allocate first, and late even a small one. See habits.
+	exact, late bool
+	// filling keeps one write's zeros off another's data.
+	filling sync.Mutex
 	// blind is set once the file system has said that it cannot tell what is in memory.
 	blind atomic.Bool
 }
@@ -243,12 +250,29 @@ func (f *osFile) readBlind(p []byte, off int64) bool {
 	return n == len(p)
 }
 
-// fill allocates the slow way, for file systems that cannot reserve space without writing it.
-func (f *osFile) fill(size int64) error {
-	at, err := f.Size()
-	zeros := Aligned(1 << 20)
-	for ; at < size && err == nil; at += int64(len(zeros)) {
-		_, err = f.WriteAt(zeros[:min(int64(len(zeros)), size-at)], at)
+// fill allocates the slow way, for file systems that cannot reserve space without writing it. Such a one may find
+// the disk full only at a sync. So all else is synced first, and then a failure can cost nothing but these zeros.
+func (f *osFile) fill(size int64, sync func() error) error {
+	f.filling.Lock()
+	defer f.filling.Unlock()
+	from, err := f.Size()
+	if err != nil || size <= from {
+		return err
 	}
-	return err
+	if err := sync(); err != nil {
+		return syncError(err)
+	}
+	zeros := Aligned(int(min(size-from, 1<<20)))
+	for at := from; at < size && err == nil; at += int64(len(zeros)) {
+		_, err = f.File.WriteAt(zeros[:min(int64(len(zeros)), size-at)], at)
+	}
+	// Also after a failed write, or what came before that could fail a later sync.
+	unsynced := quotaAsFull(sync())
+	if unsynced != nil && !errors.Is(unsynced, syscall.ENOSPC) {
+		return syncError(unsynced)
+	}
+	if err = cmp.Or(quotaAsFull(err), unsynced); err != nil {
+		return errors.Join(err, f.Truncate(from))
+	}
+	return nil
 }

@@ -62,16 +62,25 @@ func (f *osFile) ReadAt(p []byte, off int64) (n int, err error) {
 	return n, err
 }
 
-// overallocates reports whether the file is on XFS. That takes as much again as a file has whenever a
-// write passes its end, and does not give it back to others while the file is being written.
-func (f *osFile) overallocates() bool {
+// habits says how the file's file system takes space.
+func (f *osFile) habits() (overallocates, tellsLate bool) {
 	var st unix.Statfs_t
-	return unix.Fstatfs(int(f.fd), &st) == nil && st.Type == unix.XFS_SUPER_MAGIC
+	_ = unix.Fstatfs(int(f.fd), &st) // a failure leaves the habits of most
+	switch uint32(st.Type) {
+	case unix.XFS_SUPER_MAGIC:
+		// It takes as much again as a file has whenever a write passes its end, and does not give it back to
+		// others while the file is being written.
+		return true, false
+	case unix.NFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:
+		// They may take a write for which there is no room, and fail its sync, which would end the node.
+		return false, true
+	}
+	return false, false
 }
 
 func (f *osFile) WriteAt(p []byte, off int64) (n int, err error) {
 	const leftAlone = 64 << 10 // by XFS, for it is small
-	if end := off + int64(len(p)); f.exact && end >= leftAlone {
+	if end := off + int64(len(p)); f.late || f.exact && end >= leftAlone {
 		if err := f.Allocate(end); err != nil {
 			return 0, err
 		}
@@ -139,7 +148,7 @@ func (f *osFile) Allocate(size int64) error {
 	}
 	err = f.call("fallocate", func(fd int) error { return fallocate(fd, 0, from, size-from) })
 	if errors.Is(err, unix.EOPNOTSUPP) {
-		return f.fill(size)
+		return f.fill(size, f.syncData)
 	}
 	return err
 }

@@ -37,3 +37,23 @@ func TestADiskWithoutInodesIsFull(t *testing.T) {
 		}
 	}
 }
+
+func TestALackOfSpaceThatOnlyASyncTellsIsNoFailedSync(t *testing.T) {
+	for _, c := range []struct {
+		data, zeros error // what their syncs give
+		fatal       bool
+	}{{nil, syscall.ENOSPC, false}, {nil, syscall.EDQUOT, false}, {nil, syscall.EIO, true}, {syscall.ENOSPC, nil, true}} {
+		f := must(must(NewOS(t.TempDir())).Open("file", Create)).(*osFile)
+		must(f.WriteAt([]byte("data"), 0))
+		err := f.fill(1<<16, func() error {
+			if must(f.Size()) > 4 {
+				return c.zeros
+			}
+			return c.data
+		})
+		if errors.Is(err, ErrSync) != c.fatal || !c.fatal && (!errors.Is(err, syscall.ENOSPC) || must(f.Size()) != 4) {
+			t.Errorf("%+v gives %v, and leaves %d bytes", c, err, must(f.Size()))
+		}
+		f.Close()
+	}
+}

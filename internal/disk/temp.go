@@ -19,7 +19,7 @@ func NewTemp(dir string) (*Temp, error) {
 		return nil, err
 	}
 	file := &osFile{File: f, fd: f.Fd()}
-	file.exact = file.overallocates()
+	file.exact, _ = file.habits()
 	checked, err := Check(file)
 	if err := errors.Join(err, os.Remove(f.Name())); err != nil {
 		f.Close()

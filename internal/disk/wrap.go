@@ -86,6 +86,13 @@ type alarmedFile struct {
 
 func (f alarmedFile) Sync() error { return f.fs.check(f.File.Sync()) }
 
+func (f alarmedFile) Allocate(size int64) error { return f.fs.check(f.File.Allocate(size)) }
+
+func (f alarmedFile) WriteAt(p []byte, off int64) (int, error) {
+	n, err := f.File.WriteAt(p, off) // which may allocate, and that may sync
+	return n, f.fs.check(err)
+}
+
 func (f alarmedFile) WriteBack(off, length int64) error {
 	return f.fs.check(f.File.WriteBack(off, length))
 }

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `node.TestAFailedSyncOfTheTimeEndsTheNode`.
 
-**Cost.** A file system that reports a lack of space only at the sync, as NFS may, now ends even an idle node once it is full. Full ext4, XFS and Btrfs disks did not.
+**Cost.** A file system that reports a lack of space only at the sync, as NFS may, then [ended even an idle node](late-lack-of-space-ends-the-node.md) once it was full. Full ext4, XFS and Btrfs disks did not.
