@@ -74,8 +74,11 @@ func (l *leader) findRoom(p *proposal) (v verdict) {
 	} else {
 		v = l.seekRoom(p, size)
 	}
-	if v == granted {
+	switch v {
+	case granted:
 		l.size = size
+	case denied: // no disk need count as full for that, and status would say nothing
+		l.g.n.loop.Fail("finding room for a write", fmt.Errorf("too few disks had it for %s", l.g.config.Name))
 	}
 	return v
 }

@@ -46,6 +46,16 @@ func TestWriteThatDoesNotFitIsNotProposed(t *testing.T) {
 	}
 }
 
+func TestARefusalForRoomShowsInStatus(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.leave(40<<10, s.b, s.c)
+		s.expectNoRoom(s.finish(s.grow(s.a, s.db, 150<<10)))
+		s.check(!s.b.stats().DiskFull && len(s.a.stats().Failures) > 0, "nothing tells of the refusal")
+		s.run(11 * time.Second)
+		s.check(len(s.a.stats().Failures) == 0, "the refusal is never forgotten")
+	})
+}
+
 func TestFollowerWithoutRoomDoesNotAcknowledge(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.leave(20<<10, s.c)

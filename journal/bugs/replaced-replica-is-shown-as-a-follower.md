@@ -12,9 +12,8 @@ Status: fixed
 
 **Fix.** A replica is a follower only if it is itself a voter, by the group's word and by its own (`tenants/describe.go`). Otherwise it is a learner. The same steps then showed no such database.
 
-A replica on a restored copy of a volume has the same id, so it still passes until its node has learnt that it was restored. A tester saw that for 0.13 s after a start, while
-status said `at_risk`.
+A replica on a restored copy of a volume has the same id, and a tester saw it pass for 0.13 s after a start. So a replica is shown as unreachable until its node is admitted.
 
-**Test.** `simulation.TestOnlyAReplicaThatVotesIsDescribedAsAFollower`.
+**Test.** `simulation.TestOnlyAReplicaThatVotesIsDescribedAsAFollower`, `sim.TestAReplicaSaysThatItsDiskIsNotYetAdmitted`.
 
 **Cost.** None known.

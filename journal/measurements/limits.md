@@ -19,7 +19,7 @@ unless a row says otherwise.
 | While the root's cell is down, no node joins or leaves | A cell is promised to serve, create, delete and repair its own databases. The list of nodes is the whole cluster's |
 | A long read that has begun runs to its end after its token is revoked | A revocation stops new calls, and commits. That call was admitted before it |
 | A read-only token can use up its own database's time, and several hostile tenants can fill a node's budget for large calls | The promise is that everything has a bound and that the rest is refused, not that any tenant gets a share. Where a bound is missing, that is a known issue |
-| Status can say "Healthy" just after a write was refused for lack of room | A write is refused if it does not fit beside all that is promised at that moment, and some of that room comes back. A disk counts as full before small writes stop fitting. Of 18 runs that filled three disks, two came to say "Healthy", and after each of those 14 verdicts every database took a write |
+| Status can say "Healthy" just after a write was refused for lack of room | A write is refused if it does not fit beside all that is promised at that moment, and some of that room comes back. A disk counts as full before small writes stop fitting. Of 18 runs that filled three disks, two came to say "Healthy", and after each of those 14 verdicts every database took a write. [Fixed since](../bugs/healthy-after-a-refusal-for-room.md) |
 | A restarted node may wait for one that is down, though a majority is up | It may be on an old disk, and is promised not to vote then. Status names the wait, and `flotilla node confirm` ends it. [The cases](../decisions/keepers.md). Among five nodes it takes two failures |
 | With one node down and a second full, a database may take no write until either is mended | Two of its three replicas cannot take it. It is refused, and loses nothing. That reads can stop too is a [known issue](../bugs/full-follower-waits-for-an-absent-one.md) |
 | Within a user's or a group's quota, a node has no reserve | What is promised goes by the room on the disk, as its file system shows it. A quota that is used up [counts as a full disk](../bugs/quota-ends-the-node.md), like space that another program has taken. No real quota was tried |

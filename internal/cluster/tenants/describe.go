@@ -49,7 +49,7 @@ func (t *Tenants) Describe(ctx context.Context, name string) (Database, error) {
 		w := words[node]
 		replica := Replica{Node: node, Role: RoleLearner, Applied: w.Applied, Damaged: w.Damaged}
 		switch {
-		case w.Err != nil && !errors.Is(w.Err, multiraft.ErrNoGroup):
+		case w.Err != nil && !errors.Is(w.Err, multiraft.ErrNoGroup), w.Unadmitted:
 			replica.Role = RoleUnreachable
 		case led && w.Leading && w.Term == best.Term:
 			replica.Role, d.Leader = RoleLeader, node
