@@ -77,6 +77,7 @@ type Options struct {
 
 	FS        disk.FS            // the data directory
 	Record    *topology.Topology // as package record read it
+	Presumed  bool               // likewise
 	Secret    string             // its fingerprint, for the record
 	TempDir   string             // for imports and rescues; a folder of the data directory
 	Host      env.Host
@@ -143,7 +144,10 @@ func New(o Options) *Cluster {
 	c.bootstrap = bootstrap.New(m, c.groups, o.Founders, o.Seeds)
 	c.survey = survey.New(m, o.Overloads)
 	c.hints = hints.New(m, c.groups)
-	c.Copies = setaside.New(m, c.groups)
+	if o.Shelf == nil {
+		o.Shelf = salvage.NewShelf(e.FS, filepath.Base(o.TempDir))
+	}
+	c.Copies = setaside.New(m, c.groups, o.Shelf.Describe)
 	c.janitor = janitor.New(m, c.groups, c.hints, c.Copies.Review)
 	c.keeper = keeper.New(m, c.survey, c.hints, c.janitor.SweepSoon,
 		cmp.Or(o.DeadAfter, DefaultDeadAfter))
@@ -152,14 +156,12 @@ func New(o Options) *Cluster {
 		Members: m, Groups: c.groups, Survey: c.survey, Janitor: c.janitor, Space: c.space,
 	}, o.TempDir, o.ImportCheckTime)
 	c.Status = status.New(m, c.survey)
-	if o.Shelf == nil {
-		o.Shelf = salvage.NewShelf(e.FS, filepath.Base(o.TempDir))
-	}
 	c.Operator = rescue.New(rescue.Parts{
 		Members: m, Groups: c.groups, Survey: c.survey, Shelf: o.Shelf, Janitor: c.janitor,
 		Status: c.Status,
 	})
 	if o.Record != nil {
+		m.Presume(o.Presumed)
 		m.Restore(o.Record)
 	} else {
 		// If only its record is lost, it may lead before it has joined.
@@ -172,7 +174,7 @@ func New(o Options) *Cluster {
 }
 
 // Run waits until the node has a cluster, and then does this node's share of its upkeep until ctx ends.
-// It returns nil then, [ErrRemoved], or the reason why the node cannot be a member.
+// It returns nil then, [ErrRemoved], [ErrJoinAnew], or the reason why the node cannot be a member.
 func (c *Cluster) Run(ctx context.Context) error {
 	c.env.Peers.ServeRelay()
 	c.groups.Serve(c.janitor.CheckLater)
@@ -201,7 +203,10 @@ func (c *Cluster) Run(ctx context.Context) error {
 		}
 	}
 	<-ctx.Done()
-	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+	if err := context.Cause(ctx); errors.Is(err, ErrRemoved) {
+		wg.Wait()
+		return c.members.Depart()
+	} else if !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil

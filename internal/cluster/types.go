@@ -59,6 +59,9 @@ var ErrRestarting = rescue.ErrRestarting
 // ErrRemoved ends [Cluster.Run] on a node that an operator has removed.
 var ErrRemoved = members.ErrRemoved
 
+// ErrJoinAnew is [members.ErrJoinAnew].
+var ErrJoinAnew = members.ErrJoinAnew
+
 // ValidName is [topology.ValidName].
 func ValidName(name string) bool { return topology.ValidName(name) }
 

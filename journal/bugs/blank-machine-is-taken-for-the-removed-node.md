@@ -13,9 +13,9 @@ the newcomer for such a one, since it had the same name and addresses.
 **Fix.** The member first reads the root, if that answers within a second (`members/joining.go`). A newcomer that is let in without a new version also asks its cell
 and the root's nodes, and joins through one that is further on (`bootstrap/bootstrap.go`).
 
-If neither of the two can reach any node that knows of the removal, the newcomer still exits when it learns of it, and must be given a new directory. All that it
-sees then is what a node sees that lost its disk, came back beside a minority, and was removed afterwards. That one has to exit.
+If neither of the two can reach any node that knows of the removal, the newcomer is let in. Its record says so until it has read the root. If it first learns of the removal, and holds no copy of anything,
+it drops that record and joins as a new node (`members/presumed.go`), as it would have if it had started a little later.
 
-**Test.** `simulation.TestABlankMachineIsNotTakenForTheRemovedNode`. The tests that replace a machine no longer wait until all have heard of its removal.
+**Test.** `simulation.TestABlankMachineIsNotTakenForTheRemovedNode`, `simulation.TestABlankMachineThatWasTakenForARemovedNodeJoinsAnew`. The tests that replace a machine no longer wait until all have heard of its removal.
 
 **Cost.** A node that returns with an empty disk waits up to a second longer if the root has no majority, and another if one of those nodes is silent.

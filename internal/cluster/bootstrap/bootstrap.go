@@ -352,6 +352,7 @@ func (b *Bootstrap) joinThrough(ctx context.Context, member greeting) (*topology
 	if err == nil && t.Cluster != member.Cluster {
 		err = fmt.Errorf("%s has passed to another cluster", member.address)
 	}
+	b.members.Presume(err == nil && t.Version > 1 && t.Version <= member.Version)
 	return t, err
 }
 

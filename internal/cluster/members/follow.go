@@ -95,6 +95,9 @@ func (m *Members) Run(ctx context.Context) error {
 		if v.Self.Lost && m.Served() && m.Amend(ctx, m.selfFound) != nil {
 			pause = time.Second
 		}
+		if !m.confirmMembership(ctx) {
+			pause = time.Second
+		}
 		// Only the root's cell asks it, and reports tell the others. A death in another cell is not noticed
 		// here, so the root's leader looks whenever the root has changed.
 		near := v.nearRoot()
@@ -125,7 +128,7 @@ func (m *Members) save() error {
 }
 
 func (m *Members) write(t *topology.Topology) error {
-	return m.record.Write(m.FS, record.Record{Node: m.Self.Name, Secret: m.secret, Topology: t})
+	return m.record.Write(m.FS, record.Record{Node: m.Self.Name, Secret: m.secret, Topology: t, Presumed: m.presumed.Load()})
 }
 
 // HonourLosses disowns at this node what has been given up. That fails only if the engine is

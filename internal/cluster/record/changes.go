@@ -37,7 +37,9 @@ func (w *Writer) Write(fsys disk.FS, r Record) error {
 	if err := Write(fsys, r); err != nil {
 		return err
 	}
-	w.whole = r.Topology
+	if !r.Presumed { // which only File can take back
+		w.whole = r.Topology
+	}
 	return nil
 }
 

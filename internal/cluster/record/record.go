@@ -25,6 +25,8 @@ type Record struct {
 	Secret string
 	// Topology is nil if the node has no cluster, as far as it knows.
 	Topology *topology.Topology
+	// Presumed says that the node was blank, and was taken for the member of its name without the root's word.
+	Presumed bool
 }
 
 // Cluster returns the cluster's id, or "".
@@ -42,6 +44,7 @@ type recordJSON struct {
 	Secret   string          `json:"secret_fingerprint,omitempty"`
 	Checksum uint32          `json:"checksum"` // of the node, the secret and the topology
 	Topology json.RawMessage `json:"topology"`
+	Presumed bool            `json:"presumed,omitempty"`
 }
 
 func (r *recordJSON) sum() uint32 {
@@ -74,13 +77,13 @@ func Read(fsys disk.FS, node string, log *slog.Logger) (Record, error) {
 	if err != nil {
 		return Record{}, fmt.Errorf("%s is intact, but %w: %w", File, disk.ErrUnknownFormat, err)
 	}
-	return Record{r.Node, r.Secret, withChanges(fsys, t)}, nil
+	return Record{r.Node, r.Secret, withChanges(fsys, t), r.Presumed}, nil
 }
 
 // Write is durable when it returns. For the first founder that is the moment of founding:
 // without the sync, a power loss would leave it blank and free to found again.
 func Write(fsys disk.FS, record Record) error {
-	r := recordJSON{Node: record.Node, Secret: record.Secret, Topology: record.Topology.Encode()}
+	r := recordJSON{Node: record.Node, Secret: record.Secret, Topology: record.Topology.Encode(), Presumed: record.Presumed}
 	r.Checksum = r.sum()
 	b, err := json.Marshal(r)
 	if err != nil {

@@ -18,7 +18,7 @@ func recorded(t testing.TB) (*disk.Mem, []byte) {
 	fs := disk.NewMem(rand.New(rand.NewPCG(1, 1)))
 	top := topology.New("cluster", []topology.Node{{Name: "n1", Zone: "<east & west>"}})
 	top.Lay(rand.Uint64)
-	if err := Write(fs, Record{"n1", "f00d", top}); err != nil {
+	if err := Write(fs, Record{Node: "n1", Secret: "f00d", Topology: top}); err != nil {
 		t.Fatal(err)
 	}
 	fs.PowerLoss()

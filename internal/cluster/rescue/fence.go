@@ -22,11 +22,11 @@ import (
 // LostAreOff is that word: the nodes that are named as lost are switched off.
 const LostAreOff = WithoutBackup + 1
 
-// requireFence refuses to go on without nodes that could go on too. While some other is silent, none is given up.
+// requireFence refuses to go on without nodes that could go on too. While one near them is silent, none is given up.
 func (r *rescue) requireFence(ctx context.Context) error {
 	v := r.members.View()
 	fresh := slices.DeleteFunc(slices.Clone(r.lost), v.GivenUp)
-	if len(fresh) == 0 || len(r.silent()) > 0 {
+	if len(fresh) == 0 || len(r.silentNear(nil)) > 0 {
 		return nil
 	}
 	ids := distinct(slices.Clone(r.roll.Identities))

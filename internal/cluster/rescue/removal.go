@@ -60,7 +60,7 @@ func (r *rescue) release(ctx context.Context, leaver status.Node) error {
 	if err := check(r.members.View().Topology); err != nil {
 		return err
 	}
-	if err := r.requireEveryNode(missing); err != nil {
+	if err := r.requireNeighbours(missing); err != nil {
 		return err
 	}
 	err = r.members.Amend(ctx, func(t *topology.Topology) error {

@@ -109,14 +109,38 @@ func (r *rescue) answers(id topology.Identity) bool {
 // silent returns the members that neither answer nor are lost.
 func (r *rescue) silent() []string { return r.roll.Silent(topology.Names(r.members.View().Members())) }
 
+// silentNear returns those of them that the loss of some nodes may concern, or a tenant's rescue in some cells.
+// That leaves out one in each other cell: it keeps none of those disks, and had a database gone there, another
+// node of that cell would tell of it.
+func (r *rescue) silentNear(nodes []string, cells ...int) []string {
+	v, silent, count := r.members.View(), r.silent(), map[int]int{}
+	for _, name := range slices.Concat(nodes, r.lost) {
+		if n := v.Node(name); n != nil {
+			cells = append(cells, n.Cell)
+		}
+	}
+	cellOf := func(name string) int { return cmp.Or(v.Node(name), new(topology.Node)).Cell }
+	for _, name := range silent {
+		count[cellOf(name)]++
+	}
+	return slices.DeleteFunc(silent, func(name string) bool {
+		// A node that has been removed is in cell 0, and may have been in any.
+		return count[cellOf(name)] == 1 && !slices.Contains(cells, cellOf(name)) && !slices.Contains(cells, 0)
+	})
+}
+
 func bringBack(silent []string) string {
 	return "bring them back, or if they are gone for good, name them with --lost " +
 		strings.Join(silent, ",")
 }
 
-// requireEveryNode refuses to give a disk up while a node is silent, which would go on listening to it.
-func (r *rescue) requireEveryNode(gone []topology.Identity) error {
-	v, silent := r.members.View(), r.silent()
+// requireNeighbours refuses to give a disk up while a node near it is silent, which would go on listening to it.
+func (r *rescue) requireNeighbours(gone []topology.Identity) error {
+	var nodes []string
+	for _, id := range gone {
+		nodes = append(nodes, id.Node)
+	}
+	v, silent := r.members.View(), r.silentNear(nodes)
 	i := slices.IndexFunc(gone, func(id topology.Identity) bool { return !v.Disowns(id) })
 	if i < 0 || len(silent) == 0 {
 		return nil
@@ -127,7 +151,7 @@ func (r *rescue) requireEveryNode(gone []topology.Identity) error {
 
 // giveUp has the nodes stop listening to the missing identities, and records them if the root can.
 func (r *rescue) giveUp(ctx context.Context, rootServes bool) error {
-	if err := cmp.Or(r.checkRoll(ctx), r.requireEveryNode(r.missing)); err != nil {
+	if err := cmp.Or(r.checkRoll(ctx), r.requireNeighbours(r.missing)); err != nil {
 		return err
 	}
 	// The nodes go first: those of the root may be unable to commit while they count on the lost.

@@ -46,11 +46,15 @@ type Copies struct {
 	directory *directory.Directory
 	groups    *remote.Groups
 	wake      work.Bell
+	describe  Describe
 }
 
+// Describe returns what a copy would say of itself in service.
+type Describe func(multiraft.SetAsideCopy) (multiraft.Status, error)
+
 // New returns a node's part, which purges nothing by itself until Run.
-func New(m *members.Members, g *remote.Groups) *Copies {
-	return &Copies{Env: m.Env, members: m, directory: m.Directory(), groups: g, wake: work.NewBell()}
+func New(m *members.Members, g *remote.Groups, describe Describe) *Copies {
+	return &Copies{Env: m.Env, members: m, directory: m.Directory(), groups: g, wake: work.NewBell(), describe: describe}
 }
 
 // Serve answers other nodes from now on.
@@ -273,7 +277,11 @@ func (r *review) purgeProven(ctx context.Context, copies []multiraft.SetAsideCop
 		if config == nil {
 			config = r.committed(ctx, a.Group, entries[a.Name])
 		}
-		if config == nil || !a.KnownTo(config) || !proof.Supersedes(config, a.Replica) {
+		e, read := entries[a.Name]
+		end, looked := deletions[a.Group]
+		superseded := config != nil && a.KnownTo(config) && proof.Supersedes(config, a.Replica)
+		unlisted := read && looked && !end.Deleted && (e.Group != a.Group || e.State == directory.Gone)
+		if !superseded && !(unlisted && r.stillborn(ctx, a)) {
 			return nil
 		}
 		if err := r.Host.Purge(ctx, a.ID); !errors.Is(err, multiraft.ErrNoCopy) {
@@ -281,6 +289,22 @@ func (r *review) purgeProven(ctx context.Context, copies []multiraft.SetAsideCop
 		}
 		return nil // the engine was quicker
 	})
+}
+
+// stillborn reports whether the founders on other nodes prove that the creation of an unlisted group has failed.
+// The copy's own word counts for nothing, since its disk may have forgotten.
+func (r *review) stillborn(ctx context.Context, a multiraft.SetAsideCopy) bool {
+	if a.Forked() {
+		return false
+	}
+	s, err := r.describe(a)
+	if err != nil || !s.Unpublished {
+		return false
+	}
+	inv := r.groups.Inventory(r.members.View(), remote.Selection{Groups: []uint64{a.Group}})
+	inv.Ask(ctx, s.Config.Nodes())
+	inv.Copies[a.Group] = append(inv.Copies[a.Group], proof.Copy{Status: s})
+	return proof.Unlisted(inv.Standing(a.Group, nil)) == proof.Destroy
 }
 
 // committed returns a configuration that a group has committed, or nil.

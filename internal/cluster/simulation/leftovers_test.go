@@ -167,3 +167,24 @@ func TestACopyThatTheEngineAnnouncesGoesWithinSeconds(t *testing.T) {
 		}
 	})
 }
+
+// The creation gets as far as one founder, which sets its replicas aside before its janitor has looked.
+func TestTheFileOfAFailedCreationIsPurged(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		w.settle()
+		const group = 77
+		m, config := w.machines[0], multiraft.Config{Name: "acme"}
+		for i, founder := range w.machines {
+			config.Members = append(config.Members,
+				multiraft.Member{Replica: uint64(i + 1), Node: founder.name, Incarnation: founder.incarnation})
+		}
+		p := w.running(m)
+		must(t, p.Found(p.ctx, group, config, nil, false))
+		w.locked(func() { w.setAside(m, m.replicas[group], retirement) })
+		time.Sleep(5 * time.Minute)
+		if copies := p.SetAsideCopies(); len(copies) > 0 {
+			t.Errorf("it is still set aside, and a purge says: %v", p.node.Purge(p.ctx, m.name, copies[0].ID, false))
+		}
+	})
+}

@@ -246,7 +246,7 @@ func (w *world) startOne(m *machine) {
 		Host: p, Shelf: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
 	}
 	o.Wall = func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load()) * time.Microsecond) }
-	o.Revocations = &p.revoked
+	o.Revocations, o.Presumed = &p.revoked, saved.Presumed
 	founders := map[string]string{}
 	for _, f := range w.machines[:w.founders] {
 		founders[f.name], o.Seeds = f.address, append(o.Seeds, f.address)
@@ -279,8 +279,14 @@ func (w *world) startOne(m *machine) {
 	go migrator.Run(p.ctx)
 	go func() {
 		defer close(p.ended)
-		if err := p.node.Run(p.ctx); err != nil && p.ctx.Err() == nil &&
-			!errors.Is(err, cluster.ErrRemoved) {
+		switch err := p.node.Run(p.ctx); {
+		case err == nil || p.ctx.Err() != nil || errors.Is(err, cluster.ErrRemoved):
+		case errors.Is(err, cluster.ErrJoinAnew):
+			go func() {
+				w.kill(m)
+				w.start(m)
+			}()
+		default:
 			w.t.Errorf("%s has stopped: %v", m.name, err)
 		}
 		p.router.Close()
