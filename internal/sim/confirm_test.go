@@ -48,11 +48,3 @@ func TestAMajorityDoesNotWaitForALongerLog(t *testing.T) {
 		s.link(s.a, s.b).drops, s.link(s.a, s.c).drops = nil, nil
 	})
 }
-
-func TestAReplicaSaysThatItsDiskIsNotYetAdmitted(t *testing.T) {
-	performSeed(t, 0, func(s *scene) {
-		s.restart(s.c)
-		s.check(s.status(s.c).Unadmitted, "it passes for a follower before any keeper has answered")
-		s.until("its admission", func() bool { return !s.status(s.c).Unadmitted })
-	})
-}

@@ -14,6 +14,6 @@ Status: fixed
 
 A replica on a restored copy of a volume has the same id, and a tester saw it pass for 0.13 s after a start. So a replica is shown as unreachable until its node is admitted.
 
-**Test.** `simulation.TestOnlyAReplicaThatVotesIsDescribedAsAFollower`, `sim.TestAReplicaSaysThatItsDiskIsNotYetAdmitted`.
+**Test.** `simulation.TestOnlyAReplicaThatVotesIsDescribedAsAFollower`, `simulation.TestAReplicaIsNoFollowerUntilItsDiskIsAdmitted`.
 
 **Cost.** None known.

@@ -109,7 +109,9 @@ func (g *Groups) Confirm(ctx context.Context, r route.Route) (multiraft.Config, 
 // Word is a node's answer about its replica.
 type Word struct {
 	multiraft.Status
-	Err error
+	// Unadmitted says that its disk may yet turn out to be an old one.
+	Unadmitted bool  `json:",omitempty"`
+	Err        error `json:"-"`
 }
 
 // AskReplicas asks the route's nodes, and then any others that they name. It also returns the
@@ -123,8 +125,8 @@ func (g *Groups) AskReplicas(ctx context.Context, r route.Route) (
 		work.Each(nodes, len(nodes), func(i int, node string) {
 			ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 			defer cancel()
-			answers[i].Status, answers[i].Err = callStatus.CallAround(ctx, g.Peers, node, r.Nodes,
-				r.Group)
+			word, err := callStatus.CallAround(ctx, g.Peers, node, r.Nodes, r.Group)
+			answers[i], answers[i].Err = word, err
 		})
 		for i, w := range answers {
 			words[nodes[i]] = w

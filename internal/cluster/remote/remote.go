@@ -22,10 +22,10 @@ const (
 	// CallDoubt has a node's janitor check its replicas of some groups.
 	CallDoubt rpc.Method[[]uint64, rpc.None] = "doubt"
 
-	callFound    rpc.Method[Founding, rpc.None]       = "found"
-	callStatus   rpc.Method[uint64, multiraft.Status] = "status"
-	callScrub    rpc.Method[uint64, rpc.None]         = "scrub"
-	callHoldings rpc.Method[Selection, holdings]      = "holdings"
+	callFound    rpc.Method[Founding, rpc.None]  = "found"
+	callStatus   rpc.Method[uint64, Word]        = "status"
+	callScrub    rpc.Method[uint64, rpc.None]    = "scrub"
+	callHoldings rpc.Method[Selection, holdings] = "holdings"
 )
 
 // These must reach the group's leader.
@@ -68,12 +68,13 @@ func (g *Groups) Serve(born func(group uint64)) {
 	CallAbandon.Handle(g.Peers, onGroup(g.abandonHere))
 	callConfirm.Handle(g.Peers, g.Host.Confirm)
 	callCutoff.Handle(g.Peers, g.raiseCutoffHere)
-	callStatus.Handle(g.Peers, func(_ context.Context, group uint64) (multiraft.Status, error) {
+	callStatus.Handle(g.Peers, func(_ context.Context, group uint64) (Word, error) {
 		s, ok := g.Host.Status(group)
 		if !ok {
-			return s, multiraft.ErrNoGroup
+			return Word{}, multiraft.ErrNoGroup
 		}
-		return s, nil
+		node := g.Host.Stats()
+		return Word{Status: s, Unadmitted: node.Asking || node.Unchecked}, nil
 	})
 	callHoldings.Handle(g.Peers, func(_ context.Context, q Selection) (holdings, error) {
 		a, err := holdingsOf(g.Host, q)

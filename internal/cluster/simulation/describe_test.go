@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -65,6 +66,26 @@ func TestADatabaseWithoutAMajorityIsDescribedWithoutALeader(t *testing.T) {
 			dead++
 			if d, err := p.node.Describe(p.ctx, "acme"); err != nil || (d.Leader == "") != (dead == 2) {
 				t.Errorf("with %d followers dead: %+v, %v", dead, d, err)
+			}
+		}
+	})
+}
+
+func TestAReplicaIsNoFollowerUntilItsDiskIsAdmitted(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		w.settle()
+		p, starting := w.running(w.machines[0]), w.machines[2]
+		p.create("acme")
+		w.kill(starting)
+		w.locked(func() { starting.asksUntil = time.Now().Add(time.Minute) })
+		w.start(starting)
+		time.Sleep(10 * time.Second)
+		d, err := p.node.Describe(p.ctx, "acme")
+		must(t, err)
+		for _, r := range d.Replicas {
+			if (r.Role == tenants.RoleUnreachable) != (r.Node == starting.name) {
+				t.Errorf("%s is shown as %s", r.Node, r.Role)
 			}
 		}
 	})
