@@ -14,6 +14,8 @@ import (
 
 // Restores is what a node knows of the disks that have been found old.
 type Restores struct {
+	// KeeperWasSilent says that this start was admitted without the word of one, as those of two old disks can be.
+	KeeperWasSilent bool
 	// own says that this boot follows one.
 	own bool
 	// of are the peers that have told of one, and news says that a second or later has been added.

@@ -37,9 +37,7 @@ type start struct {
 	copied, unvouched bool
 	// confirmed is an operator's word that the disk is the node's latest.
 	confirmed bool
-	// partial says that it was admitted without the word of some keeper.
-	partial bool
-	pledge  pledge
+	pledge    pledge
 	// history is the log's when it was opened.
 	history witness.History
 	// silenced is the one peer whose objection counts as silence: see standin.go.
@@ -72,7 +70,7 @@ func (s *Self) decide() {
 		return
 	}
 	st.state, st.admittedAt, s.keepers.enoughAt = admitted, s.loop.Now(), s.loop.Now()
-	st.partial = slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.listed && p.unheard() })
+	s.Restores.KeeperWasSilent = slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.listed && p.unheard() })
 	if s.endPledge(); unchecked {
 		s.loop.Logger.Warn("an operator has confirmed that this node's disk is its latest")
 		s.marks.add()
@@ -176,9 +174,6 @@ func (s *Self) Retiring() bool { return s.start.state == retired }
 
 // Admitted reports whether the node may speak for its replicas.
 func (s *Self) Admitted() bool { return s.start.state == admitted }
-
-// KeeperWasSilent reports whether it was admitted without the word of one, which two restored disks can be.
-func (s *Self) KeeperWasSilent() bool { return s.start.partial }
 
 // JustAdmitted reports whether it has for less than some time.
 func (s *Self) JustAdmitted(within time.Duration) bool {
