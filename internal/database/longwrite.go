@@ -4,10 +4,14 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/timeshare"
+	"github.com/flotilla-db/flotilla/internal/machine"
 )
 
 // longWrite is the processor time from which a call on the writer takes turns with other databases' calls.
 const longWrite = 8 * time.Millisecond
+
+// waitingWrites bounds the line. Each has a thread, and up to 8 MiB that it has borrowed from nobody.
+func waitingWrites() int { return int(min(machine.Memory()/(32<<20), 1024)) }
 
 // A writePacer holds the call that runs on a tenant's connection to its turns. What the call waits for the
 // processor, in the line or in the kernel, is off its clock for as long as its patience lasts. After that it is refused,
@@ -48,7 +52,7 @@ func (p *writePacer) pace() error {
 	}
 	used := clock - p.clock
 	if p.write == nil {
-		if used < longWrite {
+		if used < longWrite || used < takeOverGrace && p.x.thread.takingOver.Load() {
 			return nil
 		}
 		x := p.x

@@ -8,6 +8,10 @@ The oldest gets half of the CPU, and three quarters once three others are 2 s ol
 **A wrong guess.** At first all those other turns went to the one that had had least. The tester of overload showed within minutes that two databases with writes of 50 ms then starve
 one of 0.3 s for as long as an older one runs (middling-write-starves; `timeshare.TestAStreamOfBriefWritesStarvesNoLongerOne`).
 
+**A second one.** The line had no bound, since the number of long writes never had one. But the lack of CPU had kept newcomers from starting. Now 50 long `REGEXP` writes a second all started and waited,
+each with some megabytes, and got a node killed (waiting-regexp-writes-kill-a-node, by the same tester). So it has a place for each 32 MiB of the node, and beyond that a newcomer takes the place of the
+youngest (`timeshare.TestAFullLineRefusesAtOnceButTakesABriefWrite`).
+
 These were rejected on paper:
 
 | Option | Why not |
@@ -17,6 +21,6 @@ These were rejected on paper:
 | Only count CPU time | All would end together, after a time without bound. Those in Go would still take the runtime's processors |
 | Refuse the oldest too, once it has waited for 30 s | Under steady overload each is nearly that old when it becomes the oldest, so none would finish |
 
-**Why refusals take 30 s.** Nobody knows a write's length beforehand. With less patience, sets of writes that used to finish together within 30 s would be refused in part.
+**Why other refusals take 30 s.** Nobody knows a write's length beforehand. With less patience, sets of writes that used to finish together within 30 s would be refused in part.
 
 **The clock.** The reads' pacing costs each call a system call and a call into Go. The writer's connection instead calls Go only when the kernel's coarse clock has stepped, which most calls never see.

@@ -18,7 +18,7 @@ const (
 // that some finish however many there are. The rest go alternately to the one that has had least, so that a brief write
 // ends soon, and to the one that has waited longest, so that brief ones starve nobody. It is safe for concurrent use.
 type Writes struct {
-	slots int
+	slots, places int
 
 	mu        sync.Mutex
 	line      []*Write // oldest first
@@ -27,8 +27,8 @@ type Writes struct {
 	reviewing bool     // a review is scheduled
 }
 
-// NewWrites returns a line in which so many run at once.
-func NewWrites(slots int) *Writes { return &Writes{slots: slots} }
+// NewWrites returns a line in which so many run at once, and so many more have a place to wait.
+func NewWrites(slots, places int) *Writes { return &Writes{slots: slots, places: places} }
 
 // A Write belongs to one goroutine. Its fields are guarded by Writes.mu.
 type Write struct {
@@ -42,10 +42,19 @@ type Write struct {
 	woken    chan bool // false if it is refused
 }
 
-// Join adds a write, which must Leave. Any goroutine may call ended.
+// Join adds a write, which must Leave. Any goroutine may call ended. If the line is full, the youngest that waits is
+// refused to make room: that one has proved long, and the new one may be brief.
 func (q *Writes) Join(ended func() bool) *Write {
 	w := &Write{q: q, joinedAt: time.Now(), ended: ended, woken: make(chan bool, 1)}
-	q.locked(func() { q.line = append(q.line, w) })
+	q.locked(func() {
+		for i := len(q.line) - 1; i >= q.slots && len(q.line) >= q.slots+q.places; i-- {
+			if other := q.line[i]; other.waiting {
+				other.wake(false)
+				q.line = slices.Delete(q.line, i, i+1)
+			}
+		}
+		q.line = append(q.line, w)
+	})
 	return w
 }
 

@@ -1,6 +1,7 @@
 package timeshare
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -15,7 +16,7 @@ const step = 4 * time.Millisecond
 func race(t *testing.T, patience time.Duration, work ...time.Duration) []time.Duration {
 	ended := make([]time.Duration, len(work))
 	synctest.Test(t, func(t *testing.T) {
-		q, began := NewWrites(1), time.Now()
+		q, began := NewWrites(1, 100), time.Now()
 		var processor sync.Mutex
 		var all sync.WaitGroup
 		for i, need := range work {
@@ -64,9 +65,30 @@ func TestABriefWriteDoesNotWaitForLongOnes(t *testing.T) {
 	}
 }
 
+func TestAFullLineRefusesAtOnceButTakesABriefWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, never := NewWrites(1, 2), func() bool { return false }
+		oldest := q.Join(never)
+		oldest.Yield(0, 0)
+		answers := make([]string, 5)
+		for i := range answers {
+			w := q.Join(never)
+			go func() {
+				defer w.Leave()
+				answers[i] = fmt.Sprint(w.Yield(0, time.Hour))
+			}()
+			synctest.Wait()
+		}
+		oldest.Leave()
+		if synctest.Wait(); fmt.Sprint(answers) != "[true false false false true]" {
+			t.Errorf("these went on: %v", answers)
+		}
+	})
+}
+
 func TestAStreamOfBriefWritesStarvesNoLongerOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, began := NewWrites(1), time.Now()
+		q, began := NewWrites(1, 100), time.Now()
 		write := func(work time.Duration) {
 			w := q.Join(func() bool { return false })
 			defer w.Leave()
@@ -93,7 +115,7 @@ func TestAStreamOfBriefWritesStarvesNoLongerOne(t *testing.T) {
 
 func TestAWriteThatIsSilentOrStandsAsideKeepsNobodyWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, never, began := NewWrites(1), func() bool { return false }, time.Now()
+		q, never, began := NewWrites(1, 100), func() bool { return false }, time.Now()
 		a, b, c := q.Join(never), q.Join(never), q.Join(never)
 		a.Yield(0, 0)
 		if a.StandAside(); !b.Yield(0, 0) || time.Since(began) > 0 {
