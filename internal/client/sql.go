@@ -76,6 +76,8 @@ const (
 	broken
 	// A committing one may have committed. It can only be ended, which tells.
 	committing
+	// The COMMIT of an uncommitted one has not run. It can only be ended, or the next transaction would join it.
+	uncommitted
 )
 
 // admit refuses a statement, given its first word, that could commit part of the transaction.
@@ -88,6 +90,8 @@ func (t transaction) admit(verb string) error {
 	case t == committing && !commits(verb):
 		return errors.New("not run, since the transaction may have committed; " +
 			"type COMMIT; to find out, or ROLLBACK; to go on")
+	case t == uncommitted && !commits(verb):
+		return errors.New("not run, since the last COMMIT was not either; type COMMIT; again, or ROLLBACK;")
 	}
 	return nil
 }
@@ -97,6 +101,8 @@ func (t transaction) after(verb string, err error) transaction {
 	switch {
 	case commits(verb) && Uncertain(err):
 		return committing
+	case t == open && commits(verb) && err != nil && !answered(err):
+		return uncommitted
 	case t == open && !commits(verb) && (Unavailable(err) || err != nil && !answered(err)):
 		return broken
 	}

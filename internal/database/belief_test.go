@@ -2,6 +2,7 @@ package database
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // A mishap befalls one call.
@@ -108,7 +110,8 @@ func (p *play) call(statements ...string) (told []string) {
 		response = Failure(call, hrana.CodeOutcomeUnknown, "")
 	}
 	p.dead = m >= requestLost && !p.keeps && !p.hasURL
-	if p.dead || (m == ranInDoubt || m == answerLost) && slices.Contains(statements, "BEGIN") {
+	if p.dead || (m == ranInDoubt || m == answerLost) && slices.Contains(statements, "BEGIN") ||
+		m == turnedAway && p.closes && p.ends {
 		p.depose() // in place of the wait for a transaction that no baton names
 	}
 	if m >= requestLost {
@@ -292,5 +295,21 @@ func TestNoMishapsPartAClientFromItsTransaction(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Knex sends no ROLLBACK after either.
+func TestPlainStatementsRunAfterATransactionHasThrown(t *testing.T) {
+	h := withTable(t, Options{})
+	unbegun, inDoubt := h.client(), h.begin()
+	unbegun.baton = Unbegun
+	inDoubt.expect("ok", "DELETE FROM t")
+	<-inDoubt.send("COMMIT")
+	for _, c := range []*client{unbegun, inDoubt} {
+		var broken error
+		if got := c.read(c.send("SELECT 1")); got != "1" {
+			broken = errors.New(got)
+		}
+		knownbug.Expect(t, "refused-begin-wedges-a-shared-connection", broken)
 	}
 }

@@ -98,4 +98,8 @@ func TestAStrayPragmaCountsWhileAnotherStreamWrites(t *testing.T) {
 	h.expect("SQLITE_MISUSE ok", "PRAGMA foreign_keys = OFF", closeStream)
 	writer.expect("ok", "COMMIT")
 	h.expect("SQLITE_CONSTRAINT", "DELETE FROM p")
+	h.expect("ok", "UPDATE p SET name = 'b'")
+	h.depose(multiraft.ErrNotApplied, false)
+	h.expect("SQLITE_CONSTRAINT", "DELETE FROM p")
+	h.expect("1", "SELECT count(*) FROM libsql_flotilla_keys WHERE hash")
 }

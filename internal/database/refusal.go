@@ -2,8 +2,10 @@ package database
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // A node that fails a call as a whole has only its baton and its text. It leaves a mark on the baton, from which
@@ -74,6 +76,8 @@ func (s *stream) move(p *hrana.Pipeline, i Intent, mayHaveRun bool) move {
 		m = abandons
 	case i.Opens && !i.ends && (i.Begins() || s.stake() < askable):
 		m = opens
+	case p.Baton == nil && !s.onSocket && !(mayHaveRun && i.hasOwn) && slices.ContainsFunc(p.Requests, storesBegin):
+		m = opens // it is told that the text is stored, and may go on as if that had run
 	case i.Opens && mayHaveRun:
 		m = mayReopened
 	case i.Opens:
@@ -92,6 +96,14 @@ func (s *stream) move(p *hrana.Pipeline, i Intent, mayHaveRun bool) move {
 		m = mayEnd
 	}
 	return m
+}
+
+func storesBegin(r hrana.Request) bool {
+	if r.Type != hrana.StoreSQL {
+		return false
+	}
+	verb := sqlite.VerbOf(r.Stmt.SQL)
+	return isBegin(verb) || verb == sqlite.Savepoint
 }
 
 // markForRefusal returns the mark to go on with. had is the baton's, as [stream.takeMark] has left it.

@@ -3,6 +3,7 @@ package database
 import (
 	"encoding/binary"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,21 +56,33 @@ func (x *executor) wordForOthers() sqlite.KeysWord {
 	return sqlite.NoWord
 }
 
-// keepWord comes after a call on the writer. mayWrite needs the connection to be in no transaction.
+// keepWord comes after a call on the writer. mayWrite needs the connection to be in no transaction. Words that could not
+// be recorded go with the next that can, or with the next commit.
 func keepWord(t *tenant, x *executor, word sqlite.KeysWord, mayWrite bool) error {
+	p := &t.strayPragma
+	if word == sqlite.NoWord && (x.call.System || x.conn.Commits() == x.commits || p.isEmpty()) {
+		return nil
+	}
 	key := x.call.strayKey()
+	p.note(t.m, key, word)
 	// A transaction that is refused changes no byte.
 	if !mayWrite || x.refusedOff && !x.vain.keysOffOutside || t.leadership.Admit(true) != nil {
-		t.strayPragma.note(t.m, key, word)
 		return nil
-	} else if word == sqlite.KeysOn {
-		t.strayPragma.note(t.m, key, word)
 	}
-	had, err := t.keys.recordedWord(key)
-	if err != nil || !replaces(word, had) {
-		return err
+	words := p.take()
+	if word == sqlite.KeysOn {
+		words[key] = unrecordedWord{word: word}
 	}
-	return t.keys.recordKey(&Call{Key: key, Body: []byte{byte(word)}}, []byte("{}"), nil, idleSlack)
+	for _, key := range slices.Sorted(maps.Keys(words)) {
+		had, err := t.keys.recordedWord(key)
+		if word := words[key].word; err == nil && replaces(word, had) {
+			err = t.keys.recordKey(&Call{Key: key, Body: []byte{byte(word)}}, []byte("{}"), nil, idleSlack)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func replaces(word, had sqlite.KeysWord) bool {
@@ -107,6 +120,20 @@ func (p *unrecordedPragma) note(m *Manager, key string, word sqlite.KeysWord) {
 		}
 		p.words[key] = unrecordedWord{word, now + m.options.KeyLifetime}
 	}
+}
+
+func (p *unrecordedPragma) isEmpty() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.words) == 0
+}
+
+// take returns a map that is not nil.
+func (p *unrecordedPragma) take() map[string]unrecordedWord {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer clear(p.words)
+	return maps.Collect(maps.All(p.words))
 }
 
 func (p *unrecordedPragma) word(m *Manager, key string) sqlite.KeysWord {

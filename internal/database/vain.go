@@ -76,9 +76,8 @@ func (x *executor) foresee() Intent {
 	closes := x.pipeline.Closes() || x.call.marked(lastMark)
 	pooled := x.stream.client.closesUnseen(&x.pipeline)
 	// A socket of release 0.1.0 does not say whether its stream goes on.
-	mayDrop := x.stream.client.dropsStreams() ||
-		x.call.OldNodes && x.stream.onSocket && x.pipeline.Baton == nil && !x.call.marked(notLastMark)
-	if x.call.System || !closes && !pooled && !mayDrop {
+	mayClose := x.call.OldNodes && x.stream.onSocket && x.pipeline.Baton == nil && !x.call.marked(notLastMark)
+	if x.call.System || !closes && !pooled && !mayClose && !x.stream.client.dropsStreams() {
 		return Intent{}
 	}
 	i := x.stream.intent(&x.pipeline)
@@ -87,6 +86,9 @@ func (x *executor) foresee() Intent {
 		x.pipeline.Requests[i.opened.request-1].Type == hrana.Sequence && i.requests == 1
 	if !closes && !pooled && !unfinished && i.open { // its stream lasts as long as that transaction
 		return Intent{}
+	}
+	if mayClose && !closes {
+		clear(i.unused[:]) // an OFF is remembered all the same
 	}
 	i.Opens = i.Opens && (x.txn == nil || i.MayEnd) // or else SQLite refuses its BEGIN
 	return i

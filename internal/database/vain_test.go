@@ -130,9 +130,18 @@ func TestNoWriteJoinsAScriptWithoutItsCommit(t *testing.T) {
 
 func TestTheSocketOfAnOldNodeMayBeClosingItsStream(t *testing.T) {
 	h := newFake(t, Options{OldNodes: func() bool { return true }})
-	off := body("", "PRAGMA foreign_keys = OFF")
-	h.client().check(h.submit(Call{Kind: Socket, Body: off}), "SQLITE_MISUSE")
-	h.client().check(h.submit(Call{Kind: Socket, Body: MarkLast(off, false)}), "ok")
+	h.expect("ok", sequence(`CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);
+		INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)`))
+	h.client().check(h.submit(Call{Kind: Socket, Body: body("", "PRAGMA recursive_triggers = ON")}), "ok")
+	h.client().check(h.submit(Call{Kind: Socket, Body: body("", keysOff)}), "ok")
+	h.expect("SQLITE_CONSTRAINT", "DELETE FROM p WHERE id = 1")
+}
+
+func TestNothingCommitsBehindABeginThatWasNeverStored(t *testing.T) {
+	c := withTable(t, Options{}).client()
+	refused := Failure(Call{Body: body("", `{"type":"store_sql","sql_id":1,"sql":"BEGIN"}`)}, hrana.CodeNotApplied, "")
+	c.baton = string(hrana.BatonOf(refused, false))
+	c.expect("SQL_NOT_FOUND NOT_APPLIED", `{"type":"execute","stmt":{"sql_id":1}}`, insertTwo)
 }
 
 func TestOnlyAnInsertGivesTheNativeClientARowid(t *testing.T) {

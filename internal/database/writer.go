@@ -160,7 +160,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		err = t.keys.recordKey(&j.Call, j.keptResult(response), x.buffer, slack)
 		j.recorded = err == nil
 	}
-	if word != sqlite.NoWord && err == nil {
+	if err == nil {
 		err = keepWord(t, x, word, txn == nil && writeRefusal == nil)
 	}
 	large := t.large.wrote()

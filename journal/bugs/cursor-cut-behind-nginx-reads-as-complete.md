@@ -12,6 +12,6 @@ Also: steady-reader-loses-a-cursors-rows.
 
 **Fix.** In HTTP/1.0 a spooled cursor has a `Content-Length`. Its files wait for as long as the slowest client may take over the largest cursor.
 
-**Test.** `TestPlainHTTP` and `TestAPatientFileWaitsForItsReader`.
+**Test.** `TestPlainHTTP`, `TestAPatientFileWaitsForItsReader` and `TestAPatientFileWaitsThroughARelay`.
 
 **Cost.** A node that is paused amid a cursor keeps that cursor's files open at the leader for up to nine hours.

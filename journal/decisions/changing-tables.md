@@ -109,6 +109,7 @@ after an `OFF` inside a transaction, at the head of a dump, or on a stream that 
 | **Refuse the actions of the same token** | Chosen. A client object has one token, and the PRAGMA would not have reached beyond it |
 
 No node sees a program end, so the note must expire, or its successors would be refused for good. It lasts as long as an idempotency key. A program that counts on its `OFF` for longer, or under another token, is not noticed.
+A note that comes while another transaction has the lock is in the leader's memory until the next commit.
 
 ## ALTER COLUMN
 

@@ -1,10 +1,13 @@
 package rpc
 
 import (
+	"bytes"
+	"context"
 	"io"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -24,4 +27,24 @@ func TestAPatientFileWaitsForItsReader(t *testing.T) {
 	if left := time.Until(w.deadline); left < 8*time.Hour {
 		t.Errorf("it waits for %v", left)
 	}
+}
+
+func TestAPatientFileWaitsThroughARelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := startInBubble(t, func(string) bool { return true })
+		p.ServeRelay()
+		const rows, size = Download[string]("rows"), 1 << 20
+		rows.Handle(p, func(context.Context, string) (io.ReadCloser, int64, error) {
+			return Patient{io.NopCloser(bytes.NewReader(make([]byte, size))), time.Hour}, size, nil
+		})
+		file, _, err := p.postVia(t.Context(), "a", "b", string(rows), "", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		time.Sleep(2 * unread)
+		if n, err := io.Copy(io.Discard, file); n != size {
+			t.Errorf("%d bytes came, and then %v", n, err)
+		}
+	})
 }

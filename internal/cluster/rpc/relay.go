@@ -8,11 +8,15 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // A call to a node that this one cannot reach may go through a third. That one makes the call
 // itself, so no call is passed on twice.
 const relayMethod = "relay"
+
+// relayPatience is more than that of any file, whose own node decides how long it may lie unread.
+const relayPatience = 12 * time.Hour
 
 type relayed struct {
 	Node, Method string
@@ -46,7 +50,7 @@ func (p *Peers) ServeRelay() {
 			return
 		}
 		defer body.Close()
-		writeFile(w, body, size)
+		writeFile(w, Patient{body, relayPatience}, size)
 	})
 }
 
