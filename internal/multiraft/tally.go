@@ -77,7 +77,7 @@ func (t *tally) recount() {
 // count brings a group's part in the census up to date.
 func (t *tally) count(g *group) {
 	var has [traits]bool
-	if g.state != removed {
+	if g.state != removed && g.state != departing {
 		has[damaged] = g.file.Unusable() || g.ended()
 		has[unavailable] = !g.members.quorum((*member).reachable)
 		has[leads] = g.lead != nil

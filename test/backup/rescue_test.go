@@ -106,3 +106,22 @@ func TestARescueTakesWhatIsSoundOfADamagedBackup(t *testing.T) {
 	}
 	s.wantRows("acme", 2)
 }
+
+func TestARestoreCanBeUndoneAfterARescueAndIsNotMadeTwice(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	empty := s.bookmark("acme")
+	s.exec("acme", insert, insert)
+	s.want(0, "Restored", "db restore acme --at", empty)
+	s.want(0, "", "db fork acme copy")
+	s.awaitSaved()
+	harness.Kill(s.Nodes[1:]...)
+	s.awaitOutput("Rescued ", rescueAll)
+	s.exec("acme", insert)
+	s.want(0, "restored to that state already", "db restore acme --at", empty)
+	s.want(0, "Restored", "db restore acme --undo")
+	s.wantRows("acme", 2)
+	s.want(1, "nothing to undo", "db restore copy --undo")
+}

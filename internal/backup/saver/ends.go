@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
@@ -79,7 +81,7 @@ func (s *Saver) tendRemains(ctx context.Context) {
 	}
 }
 
-func (s *Saver) saveAllRemains(ctx context.Context, all []Remains) (err error) {
+func (s *Saver) saveAllRemains(ctx context.Context, all []Remains) error {
 	if len(all) == 0 {
 		return nil
 	}
@@ -90,16 +92,46 @@ func (s *Saver) saveAllRemains(ctx context.Context, all []Remains) (err error) {
 	defer cancel()
 	s.Flush(flushing) // or else a whole file is saved
 	since := time.Now()
+	var g errgroup.Group
+	g.SetLimit(planners)
 	for _, r := range all {
-		failed := s.saveRemains(ctx, r, since)
-		if failed == nil {
-			failed = r.Purge(ctx)
+		g.Go(func() error { return s.saveAndPurge(ctx, r, since) })
+	}
+	return g.Wait()
+}
+
+// saveAndPurge joins a call for the same group that is under way.
+func (s *Saver) saveAndPurge(ctx context.Context, r Remains, since time.Time) error {
+	_, err, _ := s.savingRemains.Do(fmt.Sprint(r.Group), func() (any, error) {
+		if err := s.saveRemains(ctx, r, since); err != nil {
+			return nil, err
 		}
-		if failed != nil && err == nil {
-			err = fmt.Errorf("%s: %w", r.Name, failed)
+		return nil, r.Purge(ctx)
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.Name, err)
+	}
+	return nil
+}
+
+// SaveRemainsOf saves those of a name ahead of the rest. It returns nil once the node has nothing sound left of it.
+func (s *Saver) SaveRemainsOf(ctx context.Context, name string) error {
+	ofName := func() []Remains {
+		return slices.DeleteFunc(s.o.Source.Remains(), func(r Remains) bool { return r.Name != name })
+	}
+	for _, r := range ofName() {
+		saved := make(chan error, 1)
+		go func() { saved <- s.saveAndPurge(context.WithoutCancel(ctx), r, time.Now()) }() // a large one outlasts the request
+		select {
+		case err := <-saved:
+			if err != nil && !errors.Is(err, ErrUnsound) && len(ofName()) > 0 {
+				return err
+			}
+		case <-ctx.Done():
+			return errors.New("its last state is still being saved; repeat the request")
 		}
 	}
-	return err
+	return nil
 }
 
 func (s *Saver) saveRemains(ctx context.Context, r Remains, since time.Time) error {
@@ -120,17 +152,19 @@ func (s *Saver) saveRemains(ctx context.Context, r Remains, since time.Time) err
 	if erased, err := r.Erased(ctx); err != nil || erased {
 		return err
 	}
-	return r.Open(func(file *io.SectionReader, last commit.Position, settings membership.Settings) error {
+	var to backup.Point
+	s.openingRemains.Lock()
+	err = r.Open(func(file *io.SectionReader, last commit.Position, settings membership.Settings) (err error) {
 		last.Time = r.Since.UnixMicro()
-		to := s.archive.Point(last)
-		if !reaches(h, to) {
-			if _, err := s.archive.PutBase(ctx, r.Database, backup.Point{}, to, versioned{file, last.File}); err != nil {
-				return err
-			}
+		if to, e.Config = s.archive.Point(last), backup.EncodeSettings(settings); !reaches(h, to) {
+			_, err = s.archive.PutBase(ctx, r.Database, backup.Point{}, to, versioned{file, last.File})
 		}
-		e.Config = backup.EncodeSettings(settings)
-		return s.archive.PutEnd(ctx, e, to)
+		return err
 	})
+	if s.openingRemains.Unlock(); err != nil {
+		return err
+	}
+	return s.archive.PutEnd(ctx, e, to)
 }
 
 type versioned struct {
@@ -169,20 +203,21 @@ func (s *Saver) Forget(groups []uint64) bool {
 
 // reportRemains counts them as unsaved since their deletion, and so the replicas that have yet to become some.
 func (s *Saver) reportRemains(r *Report) {
-	count := func(since time.Time) {
+	count := func(group uint64, since time.Time) {
+		r.Ending = append(r.Ending, group)
 		if r.Lag = max(r.Lag, time.Since(since)); time.Since(since) > MaxLag {
 			r.Behind++
 		}
 	}
 	s.mu.Lock()
-	for _, p := range s.replicas {
+	for group, p := range s.replicas {
 		if !p.deleted.IsZero() {
-			count(p.deleted)
+			count(group, p.deleted)
 		}
 	}
 	s.mu.Unlock()
 	for _, kept := range s.o.Source.Remains() {
-		count(kept.Since)
+		count(kept.Group, kept.Since)
 	}
 }
 

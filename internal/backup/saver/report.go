@@ -59,6 +59,8 @@ type Problem struct {
 type Report struct {
 	// Revisions has that of each, the cluster's own included, by group.
 	Revisions map[uint64]uint64
+	// Ending has the groups that have committed their deletion, which the directory may still list. They count in the Lag.
+	Ending []uint64
 	// Lag is the age of the oldest write that may be unsaved. Behind counts the databases for which that
 	// is more than MaxLag, or is not known.
 	Lag    time.Duration

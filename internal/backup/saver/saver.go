@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
@@ -137,6 +139,9 @@ type Saver struct {
 
 	largeMend chan struct{} // admits one at a time
 	scanning  sync.Mutex    // orders scans, so that none replaces a later one
+
+	savingRemains  singleflight.Group
+	openingRemains sync.Mutex // each takes a temporary file
 
 	mu sync.Mutex
 	// changed is broadcast whenever there may be other work, or some has ended.

@@ -65,7 +65,7 @@ func (j *Janitor) audit(ctx context.Context, replicas []multiraft.Status, chores
 				destroyed.Add(1)
 			}
 		case proof.SetAside:
-			err = j.Host.SetAside(ctx, s.Group, s.Replica, reason)
+			err = j.setAside(ctx, &s, reason)
 			j.review()
 		}
 		if err != nil {

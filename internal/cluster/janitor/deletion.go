@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -17,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/route"
@@ -113,6 +115,16 @@ func (j *Janitor) buryHere(ctx context.Context, b deletionNotice) (rpc.None, err
 		return rpc.None{}, j.Host.SetAside(ctx, b.Group, s.Replica, datadir.Unsaved)
 	}
 	return rpc.None{}, j.Host.Destroy(ctx, b.Group, s.Replica, s.Config.Rescue.Count)
+}
+
+// setAside waits for a replica that is busy, as when a notice and an audit have both come to it.
+func (j *Janitor) setAside(ctx context.Context, s *multiraft.Status, reason string) error {
+	for {
+		err := j.Host.SetAside(ctx, s.Group, s.Replica, reason)
+		if !errors.Is(err, multiraft.ErrNotApplied) || !work.Sleep(ctx, 20*time.Millisecond) {
+			return err
+		}
+	}
 }
 
 // keepsForBackup reports whether the backup may need a replica: it is on, and the replica's log reaches the tombstone.

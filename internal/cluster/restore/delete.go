@@ -122,11 +122,28 @@ func (k keptCopy) Purge(ctx context.Context) error {
 	return nil // an operator was quicker
 }
 
+// A flush has a node save what it holds of deleted databases, as far as that takes only a moment.
+type flush struct {
+	// Needed is a name of which it must then hold nothing more, or empty.
+	Needed string
+}
+
+func (b peer) flushHere(ctx context.Context, f flush) (none rpc.None, err error) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience-time.Second)
+	defer cancel()
+	if s := b.saving.Load(); s != nil {
+		if err = s.FlushEnds(ctx); err == nil && f.Needed != "" {
+			err = s.SaveRemainsOf(ctx, f.Needed)
+		}
+	}
+	return none, err
+}
+
 // flushCellOf has the nodes that look after a name save what they hold of its deleted databases.
-func (b *Backup) flushCellOf(ctx context.Context, name string) error {
+func (b *Backup) flushCellOf(ctx context.Context, name string, f flush) error {
 	v := b.View()
 	nodes := slices.DeleteFunc(topology.Names(v.Cell(v.CellFor(name))), b.Down)
-	_, failures := askEach(ctx, b, nodes, callFlush, rpc.None{}, env.Patience)
+	_, failures := askEach(ctx, b, nodes, callFlush, f, env.Patience)
 	return b.failureInCellOf(name, failures)
 }
 

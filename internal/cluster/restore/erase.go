@@ -52,7 +52,7 @@ func (b *Backup) eraseSaved(ctx context.Context, a *reader, name string) (left i
 	if err := b.Directory().MarkErased(marking, name, groups); err != nil { // for a node that returns to another archive
 		return 0, err
 	}
-	if err := b.flushCellOf(ctx, name); err != nil {
+	if err := b.flushCellOf(ctx, name, flush{}); err != nil {
 		return 0, err
 	}
 	view, err := a.packs.View(ctx, time.Now())

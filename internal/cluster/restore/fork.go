@@ -195,7 +195,7 @@ func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at bac
 	h, err := choose()
 	if err != nil && (errors.Is(err, backup.ErrNoDatabase) || errors.Is(err, backup.ErrNotRestorable)) ||
 		err == nil && h.Group != r.Group && !h.Passes(at) && !(h.EndKnown() && h.Lacks(at) == nil) {
-		if failed := b.flushCellOf(ctx, name); failed == nil { // it has no leader to ask any more
+		if failed := b.flushCellOf(ctx, name, flush{name}); failed == nil { // it has no leader to ask any more
 			h, err = choose()
 		} else if !errors.Is(err, backup.ErrNotRestorable) {
 			return nil, since, failed

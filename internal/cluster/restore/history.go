@@ -8,6 +8,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/saver"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -134,7 +135,7 @@ func (b *Backup) Deleted(ctx context.Context) ([]backup.End, error) {
 	if err != nil {
 		return nil, err
 	}
-	b.tellAll(ctx, callFlush) // for those of the last seconds, if the store allows
+	askAll(ctx, b, callFlush, flush{}, env.Patience) // for those of the last seconds, if the store allows
 	ends, err := a.Ends(ctx)
 	if err != nil {
 		return nil, unreadable(err)

@@ -93,9 +93,13 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 	if err != nil {
 		return done, errElsewhere
 	}
-	last, err := b.readReceipt(present, o.Group)
+	found, err := b.readReceipt(present)
 	if present.Close(); err != nil {
 		return done, errElsewhere
+	}
+	last, err := b.ownReceipt(ctx, found, o)
+	if err != nil {
+		return done, err
 	}
 	if done, made, err := o.madeBefore(last); made {
 		return done, err
@@ -135,7 +139,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 		if err := f.migrate(ctx, b.o.Migrations, o.Name, o.Copy, next.Bookmark); err != nil {
 			return err
 		}
-		done, err = b.overwrite(ctx, o, f, last, next)
+		done, err = b.overwrite(ctx, o, f, found, next)
 		return err
 	})
 	return done, err
@@ -149,7 +153,7 @@ func (o order) madeBefore(last receipt) (_ Rewound, made bool, _ error) {
 			return r.answer(o.Name), true, nil
 		}
 	}
-	if len(last.Earlier) == receiptsKept {
+	if len(last.Earlier) == receiptsKept && last.Earlier[receiptsKept-1].Group == o.Group {
 		if oldest, _ := backup.ParseAt(last.Earlier[receiptsKept-1].Undo); oldest.Bookmark.Index > o.Since && o.Since != 0 {
 			return Rewound{}, true, fmt.Errorf("%w: %q has been restored so often since this request that it is not "+
 				"known whether that was made; it is not made now", outcome.ErrUnknown, o.Name)
@@ -212,7 +216,7 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next 
 	}
 	defer proposer.GiveBack()
 	head := proposer.Head()
-	if now, err := b.readReceipt(head, o.Group); err != nil || now.Order != last.Order { // another has led meanwhile
+	if now, err := b.readReceipt(head); err != nil || now.Order != last.Order { // another has led meanwhile
 		return Rewound{}, errElsewhere
 	}
 	if next.Undo, err = b.saveForUndo(ctx, o); err != nil {

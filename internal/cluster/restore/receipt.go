@@ -3,11 +3,13 @@ package restore
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -68,11 +70,27 @@ func (b *Backup) inspect(db sqlite.Source, read func(*sqlite.Conn) error) error 
 	return cmp.Or(conn.Fault(), err)
 }
 
-// readReceipt is zero if the group has never been restored.
-func (b *Backup) readReceipt(db sqlite.Source, group uint64) (r receipt, err error) {
+// ownReceipt returns zero for one that a group has not got by a restore of its own, or of those that it was rescued from.
+func (b *Backup) ownReceipt(ctx context.Context, r receipt, o order) (receipt, error) {
+	if r.Order == "" || r.Group == o.Group {
+		return r, nil
+	} else if s, _ := b.Host.Status(o.Group); s.Config.Settings.Origin.Group == r.Group {
+		return r, nil
+	}
+	past, err := b.pastLives(ctx, o.Name)
+	for i := len(past) - 1; i >= 0 && past[i].Mark == directory.Rescued; i-- {
+		if past[i].Group == r.Group {
+			return r, nil
+		}
+	}
+	return receipt{}, err
+}
+
+// readReceipt is zero if the file has never been restored.
+func (b *Backup) readReceipt(db sqlite.Source) (r receipt, err error) {
 	err = b.inspect(db, func(conn *sqlite.Conn) error {
 		err := conn.Query("SELECT receipt FROM "+receiptTable, nil, func(row *sqlite.Stmt) {
-			if json.Unmarshal(row.Column(0).Bytes, &r) != nil || r.Group != group {
+			if json.Unmarshal(row.Column(0).Bytes, &r) != nil {
 				r = receipt{}
 			}
 		})

@@ -39,7 +39,7 @@ const (
 	callVerify   rpc.Method[rpc.None, rpc.None]          = "backup-verify"
 	callDrill    rpc.Method[rpc.None, rpc.None]          = "backup-drill"
 	callTidy     rpc.Method[rpc.None, rpc.None]          = "backup-tidy"
-	callFlush    rpc.Method[rpc.None, rpc.None]          = "backup-flush"
+	callFlush    rpc.Method[flush, rpc.None]             = "backup-flush"
 	callRecovery rpc.Method[rpc.None, *Recovery]         = "backup-recovery"
 	callMend     rpc.Method[hole, *backup.Object]        = "backup-mend"
 	callProgress rpc.Method[rpc.None, []Progress]        = "backup-progress"
@@ -162,7 +162,7 @@ func New(o Options) *Backup {
 			return nil
 		}))
 	}
-	callFlush.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.FlushEnds(ctx) }))
+	callFlush.Handle(b.Peers, peer{b}.flushHere)
 	callVacate.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.Vacate(ctx) }))
 	callKey.Handle(b.Peers, peer{b}.keyHere)
 	callRecovery.Handle(b.Peers, func(context.Context, rpc.None) (*Recovery, error) {

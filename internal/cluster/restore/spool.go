@@ -58,7 +58,7 @@ func (b *Backup) Vacate(ctx context.Context, node string) error {
 	defer cancel()
 	_, err := callVacate.Call(ctx, b.Peers, node, rpc.None{})
 	if errors.Is(err, rpc.ErrUnreachable) { // it may run release 0.1.0
-		_, err = callFlush.Call(ctx, b.Peers, node, rpc.None{})
+		_, err = callFlush.Call(ctx, b.Peers, node, flush{})
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %s is drained, but may hold changes that the backup's store has not taken; remove it "+

@@ -211,6 +211,9 @@ func dropLed(all []directory.Entry, reports map[string]report) []directory.Entry
 	led := map[uint64]uint64{}
 	for _, r := range reports {
 		maps.Copy(led, r.Revisions)
+		for _, group := range r.Ending {
+			led[group] = 0
+		}
 	}
 	return slices.DeleteFunc(all, func(e directory.Entry) bool {
 		_, ok := led[e.Group]

@@ -1,0 +1,32 @@
+package backup
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+func TestDeletionsThatAreSlowToSaveRaiseNoAlarmAndRefuseNoUndelete(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.exec("acme", insert)
+	begun, release := s.holdUploads("/deleted/")
+	deleted := make(chan error)
+	go func() { deleted <- s.node().Delete("acme") }()
+	<-begun
+	if st, err := s.status(); err != nil || st.State == "unknown" {
+		t.Errorf("while its end is saved, the status is %+v: %v", st, err)
+	}
+	s.must(<-deleted)
+	s.awaitKept()
+	err := s.node().Admin(http.MethodPost, "/v1/databases/acme/restore", nil, nil)
+	if harness.Status(err) != http.StatusServiceUnavailable {
+		t.Errorf("while a node still has its last state, an undelete gets: %v", err)
+	}
+	release()
+	s.want(0, "Undeleted", "db undelete acme")
+	s.wantRows("acme", 1)
+}
