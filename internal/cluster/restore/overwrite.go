@@ -97,7 +97,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 	if present.Close(); err != nil {
 		return done, errElsewhere
 	}
-	last, err := b.ownReceipt(ctx, found, o)
+	last, err := o.ownReceipt(ctx, b, found)
 	if err != nil {
 		return done, err
 	}

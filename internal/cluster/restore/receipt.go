@@ -71,7 +71,7 @@ func (b *Backup) inspect(db sqlite.Source, read func(*sqlite.Conn) error) error 
 }
 
 // ownReceipt returns zero for one that a group has not got by a restore of its own, or of those that it was rescued from.
-func (b *Backup) ownReceipt(ctx context.Context, r receipt, o order) (receipt, error) {
+func (o order) ownReceipt(ctx context.Context, b *Backup, r receipt) (receipt, error) {
 	if r.Order == "" || r.Group == o.Group {
 		return r, nil
 	} else if s, _ := b.Host.Status(o.Group); s.Config.Settings.Origin.Group == r.Group {
