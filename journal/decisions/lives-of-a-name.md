@@ -20,4 +20,4 @@
 - The check of clocks compared the next change with a base from before it, and refused the times of an idle week.
 
 **Limits.** 0.1.0 purges the kept copies if it is put back. The past of a database that lived and died within an outage is one state, its last.
-`TestWholeLives` takes `-lives-seed`, `-lives-seeds` and `-lives-steps`. It sets no clock wrong; `backup/lives_test.go` does that.
+`TestWholeLives` takes `-lives-seed`, `-lives-seeds` and `-lives-steps`. `TestWholeLivesUnderWrongClocks` also steps the nodes' clocks by up to ten minutes. Bookmarks, undeletes and the recovery must then be exact, and no time may lead to a namesake.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -31,6 +32,8 @@ type state struct {
 type moment struct {
 	at        string
 	databases map[string]state
+	// bookmarks are taken only where clocks are wrong.
+	bookmarks map[string]string
 	// whole says that it was saved, and that no outage or rescue has come since. Only then must it be restorable.
 	whole bool
 }
@@ -43,23 +46,36 @@ type model struct {
 	live, deleted map[string]state
 	moments       []moment
 	away, rescued bool
+	// clocks says that those are wrong. A time may then lead to any state that the database has had.
+	clocks bool
+	had    []state
 }
 
 var modelNames = []string{"acme", "shop"}
 
 // Whatever succeeds gives the right database at the right moment, and whatever was saved succeeds.
-func TestWholeLives(t *testing.T) {
+func TestWholeLives(t *testing.T) { playLives(t, false) }
+
+func TestWholeLivesUnderWrongClocks(t *testing.T) { playLives(t, true) }
+
+func playLives(t *testing.T, clocks bool) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := &model{site: newSite(t, 3), rng: rand.New(rand.NewPCG(seed, 0)), live: map[string]state{}, deleted: map[string]state{}}
+			if m.clocks = clocks; clocks {
+				m.withClocks()
+			}
 			for m.start(); m.step < *steps; m.step++ {
+				if clocks && m.rng.IntN(4) == 0 {
+					m.changeClock()
+				}
 				m.act(modelNames[m.rng.IntN(len(modelNames))])
 			}
 			m.endOutage()
 			m.recover(moment{databases: m.live, whole: true})
-			for range min(len(m.moments), 3) {
+			for i := 0; i < min(len(m.moments), 3) && !clocks; i++ {
 				m.recover(m.someMoment())
 			}
 		})
@@ -86,7 +102,7 @@ func (m *model) act(name string) {
 		if !m.away {
 			m.awaitSaved()
 		}
-		m.moments = append(m.moments, moment{now(), maps.Clone(m.live), !m.away})
+		m.moments = append(m.moments, moment{now(), maps.Clone(m.live), m.bookmarks(), !m.away})
 		m.log("moment", m.moments[len(m.moments)-1])
 	case die < 40 && len(m.moments) > 0 && !m.away:
 		m.goBack(name, m.someMoment(), exists && die < 33)
@@ -108,6 +124,23 @@ func (m *model) act(name string) {
 	}
 }
 
+func (m *model) changeClock() {
+	wrong := []time.Duration{-10 * time.Minute, -20 * time.Second, 0, 20 * time.Second, 10 * time.Minute} // S3 allows 15 minutes
+	n, ahead := m.Nodes[m.rng.IntN(len(m.Nodes))], wrong[m.rng.IntN(len(wrong))]
+	m.log("clock", n, ahead)
+	m.setClock(n, ahead)
+}
+
+func (m *model) bookmarks() map[string]string {
+	bookmarks := map[string]string{}
+	for name := range m.live {
+		if m.clocks && !m.away {
+			bookmarks[name] = m.bookmark(name)
+		}
+	}
+	return bookmarks
+}
+
 func (m *model) log(what ...any) { m.t.Log(append([]any{m.step, now()}, what...)...) }
 
 func (m *model) someMoment() moment { return m.moments[m.rng.IntN(len(m.moments))] }
@@ -124,7 +157,7 @@ func (s *site) rowsOf(name string) string {
 
 func (m *model) expect(name string, db state) {
 	m.t.Helper()
-	if m.live[name] = db; m.rowsOf(name) != db.rows {
+	if m.live[name], m.had = db, append(m.had, db); m.rowsOf(name) != db.rows {
 		m.t.Fatalf("%s has %q, want %q", name, m.rowsOf(name), db.rows)
 	}
 }
@@ -194,6 +227,12 @@ func (m *model) goBack(name string, to moment, inPlace bool) {
 	if inPlace {
 		target, command = name, "db restore "+name+" --again --at"
 	}
+	if m.clocks {
+		m.forkByWrongTime(name, to.at, last)
+		if to.at = to.bookmarks[name]; to.at == "" || !own {
+			return
+		}
+	}
 	code, out := m.try(command, to.at)
 	switch m.log(command, to, out); {
 	case code == 0 && !own:
@@ -206,6 +245,21 @@ func (m *model) goBack(name string, to moment, inPlace bool) {
 			delete(m.live, target)
 		}
 	}
+}
+
+func (m *model) forkByWrongTime(name, at string, last state) {
+	code, out := m.try("db fork "+name+" fork --at", at)
+	if m.log("fork", name, at, out); code != 0 {
+		return
+	}
+	rows := ""
+	if m.exec("fork", "SELECT count(*) FROM sqlite_schema WHERE name = 't'")[0][0] == int64(1) {
+		rows = m.rowsOf("fork")
+	}
+	if rows != "" && !slices.ContainsFunc(m.had, func(s state) bool { return s.rows == rows && s.lineage[0] == last.lineage[0] }) {
+		m.t.Fatalf("it has taken %q from another database", rows)
+	}
+	m.must(m.node().Delete("fork"))
 }
 
 // recover requires that each name is as it was, or is named as a problem.
