@@ -73,7 +73,7 @@ func (r *remote) printUsage(value any, page usage.Page) (err error) {
 	} else if len(page.IncompleteDays) > 0 { // no other try would find more
 		fmt.Fprintf(r.errs, "A node has lost up to a minute of its counts on %s.\n", strings.Join(page.IncompleteDays, ", "))
 	} else if err == nil && page.Incomplete {
-		err = exitError{exitPartial, errors.New("the root does not answer, or some sizes are not known yet; try again")}
+		err = exitError{exitPartial, errors.New("a part of the directory does not answer, or some sizes are not known yet; try again")}
 	}
 	return err
 }

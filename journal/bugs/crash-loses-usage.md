@@ -1,13 +1,18 @@
-# A crash loses up to a minute of usage
+# A crash loses the last seconds of usage
 
 Status: open
 
 **Found by.** It was a known issue.
 
-**How it shows.** Calls that a node has counted since it last wrote to the directory are lost if it is killed. A stop behind a cut can lose the rows of a few writes in flight. [Reports now say so](usage-misses-committed-rows.md).
+**How it shows.** A node that is killed loses the counts of its last two seconds, or more if thousands of its databases are busy. With its disk it loses up to a minute.
+A node that is stopped behind a cut leaves out the rows of writes that its own clients had sent and got no result for: `usage-misses-rows-after-a-cut-and-a-restart` still shows that. [Reports say so](usage-misses-committed-rows.md).
 
-**Cause.** The counts are in memory.
+**Cause.** A call is answered before its count is on any disk.
 
-**Left to try.** Put the changes of the tallies into the log's batches, which are synced anyway. That would make writes exact unless the disk is lost. Reads wait for no sync, so the last of them would still be lost.
+**Tried.** The tallies now go to the node's disk every two seconds, where a crash used to lose a minute (`tenants.TestUsageThatIsSecondsOldOutlastsACrash`). That costs one small synced file each time, and was not timed.
+A stop now keeps the bills and verdicts that await each other (`billing.TestAVerdictOutlastsARestartOfBothNodes`).
+With clients at the other nodes, that case was then exact for 25,979 rows in eight rounds, where it had lost one in the second.
+
+**What is left.** A read leaves nothing on any disk, so no node can know of it after a power loss, unless each read waits for a sync. Writes could be exact if each entry carried its rows and every replica summed them, which takes new formats for entries and checkpoints.
 
 **Test.** `tenants.TestUsageSaysSoTooIfTheDiskIsLost`.

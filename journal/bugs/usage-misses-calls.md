@@ -24,7 +24,7 @@ The engine names a replica as it leaves, and a removal first has the node write 
 At first that left a write without a key counted without its rows, if its leader died. Its receipt now carries them, in three more bytes. The leader that replays it counts all, and the first attempt nothing.
 A receipt without them still reads.
 
-**What remains.** The bills that await a verdict are in memory. If either node restarts before they are in touch again, a call that was in flight keeps its first count: without its rows if it had a key, or,
+**What remains.** The bills that await a verdict are in memory, and a stop saves them. If either node crashes before they are in touch again, a call that was in flight keeps its first count: without its rows if it had a key, or,
 if the old leader saved its count, once too often. If two attempts at one call are lost and the second committed, its rows are not counted. A correction goes to the day on which it arrives.
 
 **Tests.** `route.TestACallThatOutlivesItsLeaderCountsOnce`, `database.TestAReceiptsReplayCountsTheCallWithItsRows`, `database.TestAReplayIsMarkedAndCountsAsACallWithoutRows`, and those in `cluster/simulation/usage_test.go`.

@@ -15,10 +15,10 @@ Status: fixed
 
 **Fix.** The connection counts a statement's rows as it is released, and those of a table that it fills. A late tally goes to the group's heir. That alone left the case as it was: a report asked only for the new group's tallies, and now has the old one's written too.
 
-The last two are still not exact, but the report now says so. A node keeps a file for each day whose counts are in memory, and a start that finds one marks the day in the root. So does a stop with writes of unknown outcome.
+The last two are still not exact, but the report now says so. A node keeps a file for each day whose counts are in memory, and a start that finds one marks the day in the directory. So does a stop with writes of its own clients whose outcome is unknown.
 To be exact, the counts would have to be in each group's log, and every read would become a write. If the disk is lost too, the node's mates mark the day.
 See [what stays open](crash-loses-usage.md).
 
 **Test.** `database.TestUsageCountsEveryRowThatIsStored`, `directory.TestUsageCountsOnceAndFollowsARescueButNoNamesake`, `tenants.TestUsageSaysThatACrashHasLostCounts` and `TestUsageSaysSoTooIfTheDiskIsLost`.
 
-**Cost.** `CREATE TABLE AS` scans its table once more. Each report reads the root. A mark covers all databases, whichever the node led.
+**Cost.** `CREATE TABLE AS` scans its table once more. A mark covers all databases, whichever the node led.

@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,6 +177,30 @@ func TestUsageSaysThatACrashHasLostCounts(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestUsageThatIsSecondsOldOutlastsACrash(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	n := c.Nodes[0]
+	create(c, "acme")
+	exec(c, n.Client, "acme", "SELECT 1")
+	c.Eventually("it is on the disk", func() error {
+		text, err := os.ReadFile(filepath.Join(n.Dir, "usage.json"))
+		if err == nil && !strings.Contains(string(text), `"Calls":1`) {
+			err = errors.New(string(text))
+		}
+		return err
+	})
+	n.Kill()
+	n.Start()
+	c.Eventually("it is counted", func() error {
+		var got report
+		if err := n.Admin("GET", "/v1/databases/acme/usage", nil, &got); err != nil || got.Calls == 1 {
+			return err
+		}
+		return fmt.Errorf("it has %+v", got)
+	})
 }
 
 func TestUsageSaysSoTooIfTheDiskIsLost(t *testing.T) { loseDiskAndUsage(t, 0) }

@@ -54,6 +54,9 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if err := catchUpUsage(); err != nil {
 		return err
 	}
+	if err := d.copyGaps(ctx, s); err != nil {
+		return err
+	}
 	last := span[len(span)-1].Rows[0]
 	_, err = d.step(ctx, *s.Heir, raiseSerial(uint64(last[1].Int)), openSpan(s.To, last[0].Int))
 	return err

@@ -35,6 +35,7 @@ const countChange = `INSERT INTO usage_changes VALUES (new.day, 1) ON CONFLICT D
 
 // usageSchema comes with a shard's first use of it. The triggers work under builds that know nothing of usage, too.
 var usageSchema = []hrana.Statement{
+	gapsSchema,
 	hrana.SQL(`CREATE TABLE IF NOT EXISTS usage (day INTEGER, name TEXT, id INTEGER, tally INTEGER, hash INTEGER,
 		size INTEGER, calls INTEGER, written INTEGER, returned INTEGER, cpu INTEGER,
 		PRIMARY KEY (day, name, id, tally)) WITHOUT ROWID`),

@@ -2,11 +2,15 @@ package simulation
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/route"
 	"github.com/flotilla-db/flotilla/internal/route/billing"
 )
@@ -131,5 +135,43 @@ func TestAVerdictCorrectsUsageThatHasBeenWritten(t *testing.T) {
 		d.expect(6, 12)
 		d.used <- database.Usage{Calls: 1, RowsWritten: 2}
 		d.expect(7, 14)
+	})
+}
+
+func TestUsageKnowsItsGapsWhileTheRootsCellIsDown(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 10, func(w *world) {
+		c := w.migrateCell()
+		name := c.newName()
+		c.create(name, "ab")
+		w.kill(c.root...)
+		for crashes := range 2 {
+			if crashes > 0 {
+				w.kill(c.own[0])
+				w.start(c.own[0])
+				time.Sleep(5 * time.Second)
+				c.p = w.running(c.own[0])
+			}
+			ledger := usage.New(c.p.node.Fleet().Members, c.p.router, func() map[uint64]database.Usage { return nil })
+			r, err := ledger.Of(c.p.ctx, name, usage.Range{})
+			if err != nil || r.Incomplete != (crashes > 0) || len(r.IncompleteDays) != crashes {
+				t.Errorf("after %d crashes it has %+v: %v", crashes, r.Doubts, err)
+			}
+		}
+	})
+}
+
+func TestARestoreLearnsOfMigrationsWhileTheRootsCellIsDown(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 10, func(w *world) {
+		c := w.migrateCell()
+		w.kill(c.root...)
+		empty, err := disk.NewTemp(t.TempDir())
+		must(t, err)
+		defer empty.Close()
+		pending, err := migrate.New(c.p.node.Fleet(), slog.New(slog.DiscardHandler)).Pending(c.p.ctx, c.newName(), empty)
+		if err != nil || !slices.Equal(pending, []string{"a", "b"}) {
+			t.Errorf("it would get %v: %v", pending, err)
+		}
 	})
 }

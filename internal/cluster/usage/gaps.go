@@ -15,18 +15,17 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // OpenDays has an empty file for each day of which some counts may be only in memory. A start that finds one has the
-// root record that the day is incomplete. Release 0.1.0 empties the folder that it is in.
+// directory record that the day is incomplete. Release 0.1.0 empties the folder that it is in.
 const OpenDays = "tmp/counting"
 
 // gaps is a node's part in that.
 type gaps struct {
 	mu sync.Mutex
-	// marked has the days that have a file, and for each whether the root has yet to hear of a loss.
+	// marked has the days that have a file, and for each whether the directory has yet to hear of a loss.
 	marked map[directory.Day]bool
 	mates  map[string]mate
 }
@@ -120,31 +119,30 @@ func AnnounceRemoval(ctx context.Context, m *members.Members, cell int) {
 	})
 }
 
-var gapsSchema = hrana.SQL(`CREATE TABLE IF NOT EXISTS usage_gaps (day INTEGER PRIMARY KEY)`)
-
-// recordGaps tells the root of the days of which an earlier run has lost counts.
+// recordGaps tells the directory of the days of which an earlier run has lost counts. Another cell that is away hears later.
 func (l *Ledger) recordGaps(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, nodePatience/2)
+	defer cancel()
 	l.gaps.mu.Lock()
 	marked := maps.Clone(l.gaps.marked)
 	l.gaps.mu.Unlock()
-	for day, lost := range marked {
-		if !lost {
-			continue
+	maps.DeleteFunc(marked, func(_ directory.Day, lost bool) bool { return !lost })
+	return work.Parallel(slices.Collect(maps.Keys(marked)), fanOut, func(_ int, day directory.Day) error {
+		untold := l.directory.RecordGap(ctx, day)
+		if slices.ContainsFunc(untold, func(s topology.Shard) bool { return s.Cell == l.members.View().Self.Cell }) {
+			return errUnwritten
+		} else if len(untold) == 0 {
+			l.gaps.mu.Lock()
+			defer l.gaps.mu.Unlock()
+			l.gaps.marked[day] = false
 		}
-		if _, err := l.members.Open(l.members.View().Root).Transaction(ctx, gapsSchema,
-			hrana.SQL(`INSERT OR IGNORE INTO usage_gaps VALUES (?)`, int64(day))); err != nil {
-			return err
-		}
-		l.gaps.mu.Lock()
-		l.gaps.marked[day] = false
-		l.gaps.mu.Unlock()
-	}
-	return nil
+		return nil
+	})
 }
 
 // Doubts say what a report may lack.
 type Doubts struct {
-	// Incomplete says that there are IncompleteDays, or that the root could not be asked for them. In a [Page] it may
+	// Incomplete says that there are IncompleteDays, or that the directory could not be asked for them. In a [Page] it may
 	// also say that the databases of the MissingCells are lacking, or that some were ranked without a size.
 	Incomplete bool `json:"incomplete,omitempty"`
 	// IncompleteDays are those on which a node has lost its last counts.
@@ -153,18 +151,14 @@ type Doubts struct {
 	SilentNodes []string `json:"silent_nodes,omitempty"`
 }
 
-// doubt adds the gaps within a period. It follows the flush, which has nodes record theirs.
-func (l *Ledger) doubt(ctx context.Context, d *Doubts, p directory.Period) {
+// doubt adds the gaps within a period, for one name or all. It follows the flush, which has nodes record theirs.
+func (l *Ledger) doubt(ctx context.Context, d *Doubts, name string, p directory.Period) {
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
-	results, err := l.members.Open(l.members.View().Root).Transaction(ctx,
-		hrana.SQL(`SELECT day FROM usage_gaps WHERE day BETWEEN ? AND ? ORDER BY day`,
-			int64(max(p.From, directory.DayOf(l.Wall())-directory.DaysKept)), int64(p.To)))
-	if err != nil {
-		d.Incomplete = d.Incomplete || !directory.LacksTable(err)
-		return
-	}
-	for _, row := range results[0].Rows {
-		d.Incomplete, d.IncompleteDays = true, append(d.IncompleteDays, directory.Day(row[0].Int).String())
+	p.From = max(p.From, directory.DayOf(l.Wall())-directory.DaysKept)
+	days, err := l.directory.Gaps(ctx, name, p)
+	d.Incomplete = d.Incomplete || err != nil || len(days) > 0
+	for _, day := range days {
+		d.IncompleteDays = append(d.IncompleteDays, day.String())
 	}
 }

@@ -2,8 +2,8 @@
 //
 // Each node counts the calls that it runs, in memory. Every minute, when it stops, and when someone asks
 // for usage, it writes the tallies that have changed to the directory. A tally is a total, so a repeat counts
-// nothing twice, and a change of leader needs no hand-over. A crash loses what was not yet written, so a
-// bill errs low, and reports then say so. No tenant's database is read, written or woken.
+// nothing twice, and a change of leader needs no hand-over. In between, it keeps them on its own disk. A crash
+// loses the last seconds, so a bill errs low, and reports then say so. No tenant's database is read, written or woken.
 //
 // A count stays with the node that did the work until it is written, whatever becomes of the replica. Package
 // billing corrects it if the call took several attempts.
@@ -21,6 +21,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -41,8 +42,10 @@ const (
 	// collectEvery is how late a call can be given to its day, and a verdict to its node.
 	collectEvery = 2 * time.Second
 	flushEvery   = time.Minute
+	// keepPause is how long each tally in [File] delays the next writing of that, which bounds the cost.
+	keepPause = time.Millisecond
 
-	// File has the tallies that a stop could not write to the directory, as when all nodes stop together.
+	// File has the tallies that the directory may lack.
 	File = "usage.json"
 )
 
@@ -70,6 +73,8 @@ type Ledger struct {
 	// unwritten has the tallies, and resized the sizes by group, that the directory may lack.
 	unwritten map[tallyKey]directory.Tally
 	resized   map[uint64]directory.Score
+	// unkept says that a tally has changed since [File] was written.
+	unkept atomic.Bool
 }
 
 type tallyKey struct {
@@ -84,8 +89,10 @@ func New(m *members.Members, router Router, take func() map[uint64]database.Usag
 		former:    formerNames{byGroup: map[uint64]formerName{}},
 		unwritten: map[tallyKey]directory.Tally{}, resized: map[uint64]directory.Score{},
 	}
-	if err := l.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		l.Log.Warn("the usage that the last stop had left is lost", "error", err)
+	for _, err := range []error{l.load(), l.loadBook()} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			l.Log.Warn("the usage that the last stop had left is lost", "error", err)
+		}
 	}
 	if err := l.loadGaps(); err != nil {
 		l.Log.Warn("a crash would lose usage unnoticed", "error", err)
@@ -102,11 +109,17 @@ func New(m *members.Members, router Router, take func() map[uint64]database.Usag
 // Run collects and writes until ctx ends, and then saves what is left.
 func (l *Ledger) Run(ctx context.Context) {
 	first := flushEvery - rand.N(flushEvery/2) // so that nodes which start together do not write together
+	var keepAt time.Time
 	for due, saved := time.Now().Add(first), true; work.Sleep(ctx, collectEvery); {
 		l.watchMates()
 		_ = l.markToday() // the next time tries again
+		if l.collect(); time.Now().After(keepAt) && l.unkept.Swap(false) {
+			kept, err := l.save()
+			if keepAt, saved = time.Now().Add(time.Duration(kept)*keepPause), true; err != nil {
+				l.unkept.Store(true)
+			}
+		}
 		if l.tell(ctx); time.Now().Before(due) {
-			l.collect()
 			continue
 		}
 		flushing, cancel := context.WithTimeout(ctx, env.Patience)
@@ -120,9 +133,11 @@ func (l *Ledger) Run(ctx context.Context) {
 		l.former.expire()
 		due = time.Now().Add(flushEvery)
 	}
-	if err := l.save(); err != nil {
+	l.collect()
+	_, err := l.save()
+	if err = cmp.Or(err, l.saveBook()); err != nil {
 		l.Log.Warn("the last minute's usage is lost", "error", err)
-	} else if !l.router.Book().Unsettled() {
+	} else if !l.router.Book().Unsettled(l.Self.Name) { // no other node will judge those
 		l.unmark(math.MaxInt64)
 	}
 }
@@ -156,9 +171,11 @@ func (l *Ledger) collect() {
 		case min(u.Calls, u.RowsWritten, u.RowsReturned) < 0: // a tally cannot shrink, so this is one of its own
 			t.ID, t.Usage = rand.Uint32(), u
 			l.unwritten[tallyKey{group, t.ID}] = t
+			l.unkept.Store(true)
 		case u != database.Usage{}:
 			t.Usage = t.Plus(u)
 			l.today[group], l.unwritten[tallyKey{group, t.ID}] = t, t
+			l.unkept.Store(true)
 		}
 	})
 }
@@ -232,14 +249,14 @@ func (l *Ledger) pending(group uint64) (tallies []directory.Tally, sizes []direc
 	return tallies, sizes
 }
 
-func (l *Ledger) save() error {
-	l.collect()
+// save returns how many tallies it has put into [File].
+func (l *Ledger) save() (int, error) {
 	tallies, _ := l.pending(EveryGroup)
 	if len(tallies) == 0 || l.members.View() == nil {
-		return nil
+		return 0, nil
 	}
 	text, _ := json.Marshal(tallies) // of numbers and strings
-	return disk.WriteFile(l.FS, File, text)
+	return len(tallies), disk.WriteFile(l.FS, File, text)
 }
 
 func (l *Ledger) load() error {

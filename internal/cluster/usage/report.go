@@ -134,7 +134,7 @@ func (l *Ledger) Of(ctx context.Context, name string, r Range) (Report, error) {
 		return Report{}, err
 	}
 	reports[0].SilentNodes = silent
-	l.doubt(ctx, &reports[0].Doubts, p)
+	l.doubt(ctx, &reports[0].Doubts, name, p)
 	return reports[0], nil
 }
 
@@ -172,7 +172,7 @@ func (l *Ledger) Deleted(ctx context.Context, r Range, after string, limit int) 
 	ctx, cancel := context.WithTimeout(ctx, 4*env.Patience)
 	defer cancel()
 	page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
-	l.doubt(ctx, &page.Doubts, p)
+	l.doubt(ctx, &page.Doubts, "", p)
 	listed, more, err := l.directory.Departed(ctx, p, id, limit)
 	if err != nil {
 		return page, err
@@ -212,7 +212,7 @@ func (l *Ledger) fill(ctx context.Context, page Page, entries []directory.Entry,
 	if more {
 		page.Next = entries[len(entries)-1].Name
 	}
-	l.doubt(ctx, &page.Doubts, p)
+	l.doubt(ctx, &page.Doubts, "", p)
 	listed := unranked(entries)
 	page.Databases, err = l.reports(ctx, listed, l.sizes(ctx, listed), p, daily)
 	return page, err
@@ -237,7 +237,7 @@ func (l *Ledger) Rank(ctx context.Context, by directory.Measure, r Range, after 
 		page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
 		page.Incomplete = by == directory.BySize && !l.sizeAll(ctx)
 	}
-	l.doubt(ctx, &page.Doubts, p)
+	l.doubt(ctx, &page.Doubts, "", p)
 	ranked, more, err := l.directory.Rank(ctx, by, p, last, limit)
 	sizes := l.sizes(ctx, ranked)
 	// A node that crashed may not have told the last sizes. To correct them on a later page would move names between pages.

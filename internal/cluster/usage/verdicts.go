@@ -2,12 +2,14 @@ package usage
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/route/billing"
 )
 
@@ -52,4 +54,22 @@ func (l *Ledger) tell(ctx context.Context) {
 			l.router.Book().Told(node, owed[node])
 		}
 	})
+}
+
+// bookFile has the router's book from a stop until the next start.
+const bookFile = OpenDays + "/book"
+
+func (l *Ledger) saveBook() error {
+	if saved := l.router.Book().Save(); saved != nil {
+		return disk.WriteFile(l.FS, bookFile, saved)
+	}
+	return nil
+}
+
+func (l *Ledger) loadBook() error {
+	saved, err := disk.ReadFile(l.FS, bookFile)
+	if err != nil {
+		return err
+	}
+	return errors.Join(l.router.Book().Load(saved), l.FS.RemoveAll(bookFile)) // to load it twice would change nothing
 }

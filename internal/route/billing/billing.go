@@ -204,18 +204,3 @@ func (b *Book) TakeCorrections() (taken map[uint64]database.Usage) {
 	taken, b.corrections = b.corrections, nil
 	return taken
 }
-
-// Unsettled reports whether a count may stay wrong if the book is lost: a verdict has yet to be told, or a write
-// of unknown outcome has had none.
-func (b *Book) Unsettled() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, a := range b.accounts {
-		for _, p := range a.pages {
-			if slices.ContainsFunc(p.bills, func(entry bill) bool { return !entry.counted && entry.rowsWritten > 0 }) {
-				return true
-			}
-		}
-	}
-	return len(b.owed) > 0
-}
