@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -110,6 +111,39 @@ func TestANodeOfThreeRestartsJustAfterAnotherDied(t *testing.T) {
 		s.b.boot()
 		return breach(!s.written(s.db), "two replicas of three wait for an operator")
 	}))
+}
+
+func TestTwoOfThreeGoOnAfterAPowerLoss(t *testing.T) {
+	knownbug.Expect(t, "one-dead-machine-of-three-stops-a-restart", breachAmong(t, 3, func(s *scene) error {
+		return s.losePowerAndStart(func() {})
+	}))
+}
+
+func TestThreeGoOnAfterAPowerLossThatCostsOneDisk(t *testing.T) {
+	knownbug.Expect(t, "one-dead-machine-of-three-stops-a-restart", breachAmong(t, 3, func(s *scene) error {
+		return s.losePowerAndStart(func() {
+			s.lose(s.c, s.db)
+			s.c.replaceDisk(disk.NewMem(s.rng))
+			s.c.boot()
+		})
+	}))
+}
+
+func TestThreeGoOnAfterAPowerLossThatCostsNothing(t *testing.T) {
+	if err := breachAmong(t, 3, func(s *scene) error { return s.losePowerAndStart(s.c.boot) }); err != nil {
+		t.Error(err)
+	}
+}
+
+// losePowerAndStart cuts the power of all three, starts a and b, and leaves c to the caller.
+func (s *scene) losePowerAndStart(third func()) error {
+	for _, n := range s.nodes {
+		n.crash(true)
+	}
+	s.a.boot()
+	s.b.boot()
+	third()
+	return breach(!s.written(s.db), "two sound replicas of three wait for an operator")
 }
 
 func TestReplicasWithDifferentBadPagesMendEachOther(t *testing.T) {
