@@ -26,9 +26,9 @@ func (s *session) excuses(err error) bool {
 	case errors.Is(err, syscall.ENOSPC):
 		return n.full
 	case errors.Is(err, syscall.ENOENT):
-		return db.fileLost[n.index]
+		return db.fileLost[n.index] && !n.hasRebuilt(db)
 	case errors.Is(err, pages.ErrStale):
-		return db.hotLost[n.index]
+		return db.hotLost[n.index] && !n.hasRebuilt(db)
 	case errors.Is(err, disk.ErrUnknownFormat):
 		return outdated
 	case errors.Is(err, pages.ErrClosed): // all that a head says which has failed while it opened

@@ -88,6 +88,8 @@ type database struct {
 	// rotten are the nodes on which one of its files has had a bit flipped, or has been removed.
 	// fileLost are the latter. Where it was the hot file, hotLost, the rest is an older checkpoint.
 	rotten, fileLost, hotLost [maxNodes]bool
+	// struck are the directories that each node had of it when a storm did that.
+	struck [maxNodes][]string
 	// fileHad is the last entry that each node has applied while its file was in use.
 	fileHad [maxNodes]uint64
 	// fileless are the nodes whose replica had no usable file when they were last seen. If a disk is

@@ -99,7 +99,22 @@ func (w *world) lose(n *node, databases ...*database) {
 
 // mayFindDamage allows for a log that has lost its last batch to rot, and so is behind its files.
 func (n *node) mayFindDamage(db *database) bool {
-	return db.rotten[n.index] || n.forgetful && n.running.afterRot
+	return db.rotten[n.index] && !n.hasRebuilt(db) || n.forgetful && n.running.afterRot
+}
+
+// strike notes that any of the files which the node now has of a database may be damaged or missing.
+func (n *node) strike(db *database) {
+	db.rotten[n.index] = true
+	for _, name := range n.files(db.dir()) {
+		db.struck[n.index] = include(db.struck[n.index], path.Dir(name))
+	}
+}
+
+// hasRebuilt reports whether other files have taken the place of all that were struck.
+func (n *node) hasRebuilt(db *database) bool {
+	struck, files := db.struck[n.index], n.files(db.dir())
+	return len(struck) > 0 && len(files) > 0 &&
+		!slices.ContainsFunc(files, func(name string) bool { return slices.Contains(struck, path.Dir(name)) })
 }
 
 func (w *world) wipe() bool {
@@ -223,7 +238,7 @@ func (w *world) rotFile() bool {
 	if _, ok := n.status(db); !ok || !w.mayLose(n, db) {
 		return false
 	}
-	db.rotten[n.index] = true
+	n.strike(db)
 	w.reckonLosses()
 	return n.flipBit(db.dir())
 }
@@ -234,7 +249,8 @@ func (w *world) loseFile() bool {
 	if w.sheltered != nil || len(n.files(db.dir())) == 0 || !w.mayLose(n, db) {
 		return false
 	}
-	db.rotten[n.index], db.fileLost[n.index] = true, true
+	n.strike(db)
+	db.fileLost[n.index] = true
 	w.reckonLosses()
 	w.outage(n, false)
 	if files := n.files(db.dir()); len(files) > 0 {
