@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -43,7 +44,7 @@ func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
 	s.want(0, "", "migrate", s.migration("001_bad", "CREATE TABLE bad (n)"))
 	var issued struct{ Token string }
 	s.must(s.node().Admin(http.MethodPost, "/v1/tokens", map[string]string{"scope": "admin", "subject": "operator"}, &issued))
-	token := issued.Token
+	token, signed := issued.Token, s.NewToken("--admin")
 	s.start()
 	s.leaveBehind(func() {
 		s.exec("acme", insert, insert, insert)
@@ -52,6 +53,10 @@ func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
 		s.want(0, "", "migrate --hold acme")
 		s.want(0, "", "migrate --withdraw 001_bad")
 		s.revoke(token)
+		// The node that is away would take this one, so its revocation is committed but not confirmed.
+		if err := s.node().Admin(http.MethodDelete, "/v1/tokens/"+auth.IDOf(signed), nil, nil); harness.Code(err) != "OUTCOME_UNKNOWN" {
+			t.Fatalf("revoking a token that was made from the secret: %v", err)
+		}
 		s.must(s.node().Delete("gone"))
 		s.awaitOutput("gone", "db undelete")
 	})
@@ -63,9 +68,11 @@ func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
 	if _, err := s.node().Exec("gone", "SELECT 1"); harness.Status(err) != http.StatusNotFound {
 		t.Errorf("a database that was deleted: %v", err)
 	}
-	err := harness.Client{URL: s.node().URL, Token: token}.Admin(http.MethodGet, "/v1/databases", nil, nil)
-	if harness.Status(err) != http.StatusUnauthorized {
-		t.Errorf("a token that was revoked: %v", err)
+	for maker, revoked := range map[string]string{"the cluster": token, "the secret": signed} {
+		err := harness.Client{URL: s.node().URL, Token: revoked}.Admin(http.MethodGet, "/v1/databases", nil, nil)
+		if harness.Status(err) != http.StatusUnauthorized {
+			t.Errorf("a token from %s that was revoked: %v", maker, err)
+		}
 	}
 	if _, out := s.try("migrate"); !strings.Contains(out, "withdrawn") || !strings.Contains(out, "acme") {
 		t.Errorf("the withdrawal or the hold is forgotten:\n%s", out)
