@@ -1,6 +1,6 @@
 # A database with a majority is refused while the directory has none
 
-Status: fixed, as far as any design can
+Status: open
 
 **How it showed.** With three of nine nodes down, a restarted node refused 22 of 32 databases that had a majority. It
 costs time only.
@@ -17,9 +17,9 @@ No rule can mend that. The four see exactly what they would see if the three had
 the directory's majority shows that nobody else has had it. [Nodes that were named as lost](lost-nodes-that-still-run.md) do such harm
 already with the routes that they have cached, or with a majority of the directory; the lookup added to it.
 
-**Decision.** Without proof, a node waits. That is now [a stated limit](../measurements/limits.md), and no code has changed.
+**Decision.** Without proof, a node waits. That still breaks the promise that each database has its own quorum, so the bug stays open.
 
-**Test.** `simulation.TestADatabaseWithAMajorityWaitsForTheDirectory` and `TestMostOfACellRefusesADatabaseWithoutTheDirectory` require the refusal, and the first that it ends.
+**Test.** `simulation.TestADatabaseWithAMajorityWaitsForTheDirectory` requires the refusal among five, and that it ends. `TestMostOfACellFindsADatabaseWithoutTheDirectory` is the expected failure.
 `TestMostOfACellDoesNotFindADatabaseThatTheRestHasDeleted` and `TestNoDatabaseThatWasDeletedWithoutATombstoneIsFoundInItsCell` show what serving would cost.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -13,4 +13,4 @@ A would then have the same disk, and no objection. That is the price of [keepers
 
 Nor does a goodbye from C make that free. B would end with A as its only keeper whenever a cluster is stopped in turn. If A then never started again, `node confirm` would no longer do, and its disk would have to be given up.
 
-**Test.** `sim.TestANodeOfThreeRestartsJustAfterAnotherDied`.
+**Test.** `sim.TestANodeOfThreeRestartsJustAfterAnotherDied`. `TestTwoOfThreeGoOnAfterAPowerLoss` and `TestThreeGoOnAfterAPowerLossThatCostsOneDisk` show the same wait after a power loss.

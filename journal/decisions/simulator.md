@@ -274,7 +274,7 @@ A review named six checks that proved less than they seemed to. Two went with th
 |---|---|---|
 | A majority is enough | An operator could end waits, and a group that had ever been hurt owed less | That stays for the storm's aftermath. In a third of the runs with three replicas and a cell, the healed cluster then meets one more failure with no operator, and every group must take a write. Among five, others restart too (`unattended.go`) |
 | The audit | A disk lost beside a replica without a file lowered what was owed | All is owed. It may take one disk's file and another's log, to the byte, which happened once in 50,000 seeds. The group can join those; `flotilla salvage` still cannot |
-| Errors that a leader's file may give | Any lack of memory or space, and any error that the process had ever met | Lack of space only while the disk is full, and an injected error for 1 s after its last occurrence (`excuses.go`). Rot and a removed file still excuse their own error on that node for the whole run |
+| Errors that a leader's file may give | Any lack of memory or space, and any error that the process had ever met | Lack of space only while the disk is full, and an injected error for 1 s after its last occurrence (`excuses.go`). Rot and a removed file excuse their own error on that node until its replica is rebuilt |
 | A write that commits after the last restart | A pinned seed, which nothing showed to reach the case | A scenario that fails unless it does |
 
 They found nothing in the engine in 50,000 seeds. The first had two false alarms of its own: a group of one replica, and a start that was still due after the final stop.

@@ -7,7 +7,6 @@ unless a row says otherwise.
 | The limit | Why it is no breach |
 |---|---|
 | Two nodes of five are a minority of the cluster, but losing them stops some databases | Every promise is about one database and its three replicas. Those that lose two are refused, and lose nothing once either disk is back |
-| While a part of the directory has no majority, a node refuses names that it has not met since its start | That takes three nodes of five, and the promise is for one. To serve them [lost writes when it was tried](../bugs/database-waits-for-the-directory.md) |
 | A deleted or moved replica's snapshots can keep its room on a full disk, and are ended if they do for five minutes | Either bound alone would let one tenant stop all others' writes, or let a move end every large report. [The lease](../bugs/full-disk-ends-snapshots-of-a-large-removed-replica.md) |
 | Mounting the volumes of two nodes over the directories that stood in for them can cost a database its majority | That takes two of its three disks away at once, and the promise is for one. The database is refused and not served stale, and the directories are still under the mount points. A node cannot refuse to start on an empty directory, since that is also how a lost disk is replaced |
 | A rescue loses the writes that only the lost replicas had, and a survivor does not know the nodes that joined later | A majority of disks is gone, which no promise outlasts. It takes `--accept-data-loss`, and Flotilla never does it by itself |

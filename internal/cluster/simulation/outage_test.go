@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"database/sql/driver"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestFoundersWithoutTheirVolumesDenyNoDatabase(t *testing.T) {
@@ -125,8 +127,9 @@ func (w *world) loseShard(name string, spared []string) (left []*machine) {
 	return left
 }
 
-func TestMostOfACellRefusesADatabaseWithoutTheDirectory(t *testing.T) {
+func TestMostOfACellFindsADatabaseWithoutTheDirectory(t *testing.T) {
 	t.Parallel()
+	var broken error
 	simulate(t, 1, 9, func(w *world) {
 		p := w.any()
 		p.createAndDelete("acme")
@@ -134,10 +137,13 @@ func TestMostOfACellRefusesADatabaseWithoutTheDirectory(t *testing.T) {
 		w.settle()
 		r, _ := p.node.Lookup(p.ctx, "acme")
 		m := w.loseShard("acme", r.Nodes[:2])[0]
-		if status := w.running(m).write("acme"); status != database.NotApplied {
+		if status := w.running(m).write("acme"); status == database.NotApplied {
+			broken = errors.New("a database with two of its three replicas is refused")
+		} else if status != database.OK {
 			w.t.Errorf("with three of nine nodes down, a write got %v", status)
 		}
 	})
+	knownbug.Expect(t, "database-waits-for-the-directory", broken)
 }
 
 // Two of its nodes return with their volumes, and have a majority that has heard of no deletion.

@@ -1,0 +1,49 @@
+# Tests that were eased
+
+A checker who wrote none of these changes read each against the promises. None was found to hide a loss or a wrong answer. Some hid waits that break a promise.
+A test may require silence where an answer could lose writes. But if the silence breaks a promise, an expected failure must say so.
+
+## Silence in place of progress
+
+| Change | Verdict |
+|---|---|
+| 619ebaa4, 011e8574: three nodes wait for an operator | Strict about data, and five nodes must still go on alone. But no test objected to the wait after a power loss with a dead machine or an empty disk. Both are now [expected failures](../bugs/one-dead-machine-of-three-stops-a-restart.md) |
+| 022afd2e, 9a10bbf6, 3e468d1e: a pair among five waits | Strict about data. The wait has [its expected failure](../bugs/a-majority-of-two-among-five-stops.md) |
+| 4d897263: an operator confirms two of five | 69dbfd1d took the operator out again. Exit 75 behind a cut is what is promised |
+| 5eb7cd15: a refusal without the directory became a limit | It hid a broken promise, since each database is to have its own quorum. [Open again](../bugs/database-waits-for-the-directory.md) |
+
+## Retries and omissions
+
+| Change | Verdict |
+|---|---|
+| 3d9e7443: a keyed call is repeated | Strict enough: only after `NOT_APPLIED`, and rows are counted exactly |
+| 0781988f: a dump without `REGEXP` | It hid a gap. Nodes have the function now, and the dump has it again |
+| ea0650d2: the large restore runs alone | No assertion changed |
+| 8dd1c3d6: another kind of token is revoked | It dropped tokens that are made from the secret. The test now revokes both kinds, and passes |
+| 4d669f2d: times are masked | Strict enough: no promise rests on those times, and wrong counts still fail at once. Its change to the simulator is stricter |
+| b56daff8: `workUntilVisited` sweeps again | Strict enough: only after the check of the catalog has failed and used up its half second, and at most ten times. Any other failure ends the sweeps |
+
+## Losses "by design"
+
+Of the 13 in 0.1.0, nine have expected failures for what is left of them. The Go socket and FTS4's row id are fixed. A rescue that cannot fence is refused without `--lost-are-off`.
+The cut-off cell is fixed but for a case that the README lists without a test. The test of [slow disks](../bugs/slow-disks-still-bring-elections.md) is too weak:
+it shows a suspected cause and not the refusals, so its passing must not close that bug.
+
+## Checkers
+
+The allowances for a stale fork, a revoked `observe` token and databases without a majority belong to a check outside this repository, and were not judged here.
+`test/independent` keeps the record of a failed run. It makes no forks; `backup.TestForkAndUndelete` wants the exact rows, though without faults.
+
+In the simulator, rot or a removed file now excuses errors only until the node has replaced the directories that were struck. That ended the excuse in 73 of 176 cases
+in 1,000 fresh seeds, and neither those nor the usual 2,000 failed. Its operator still ends waits after a storm, but [not in the failure that follows](simulator.md#four-checks-made-stricter).
+It still has no SQL, keys, routing or directory, and rescues a database only once.
+
+## What `make test` skips
+
+| Test | Verdict |
+|---|---|
+| Large databases | Only the soak crashed a real node during a staged write. `large.TestAKillWhileAWriteIsStagedLeavesAllOrNothing` now does, on one node. Power losses among three remain the soak's |
+| XFS | `make deps` installs `mkfs.xfs`, and two tests fill such disks. The third, under load, is still a soak; one run passed |
+| The upgrade | `TestTheLastReleaseUpgradesNodeByNodeAndBack` runs in any full clone. Only `go install` is left to the soak |
+| Random faults | The soaks stay out. `test/faults` and `TestPromises` are their short forms |
+| The race detector in real nodes | Still a gap. Two tests of backup passed once with such a build in `FLOTILLA_TEST_BINARY` |
