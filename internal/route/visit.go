@@ -24,7 +24,7 @@ func (r *Router) visit(c *call, now time.Duration) bool {
 	for ; len(c.visits) > 0; c.visits = c.visits[1:] {
 		c.target, c.relay, c.sent = c.visits[0], "", now
 		if c.target == r.name {
-			r.later(c)
+			r.attemptHere(c, now)
 			return true
 		}
 		p := r.contact(c.target)

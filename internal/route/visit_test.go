@@ -48,6 +48,16 @@ func TestAReferredCallVisitsAndOtherwiseReturnsToTheLeader(t *testing.T) {
 	}
 }
 
+func TestACallCanVisitTheNodeThatTookIt(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.answerAs("a", map[database.Stage]database.Reply{database.First: {Status: database.Referred, Leader: "b"}})
+		w.answerAs("b", nil)
+		w.submit("b", "db", write).ranAt("b")
+		w.change(func() { w.nodes["b"].delay, w.nodes["b"].unfit = time.Hour, true })
+		w.submit("b", "db", write).ranAt("a")
+	})
+}
+
 func TestACallThatIsReferredToFollowersTriesEachWithItsReferral(t *testing.T) {
 	simulate(t, func(w *world) {
 		referral := database.Referral{At: multiraft.Commit{Index: 7, Rescue: 3}, Backlog: 2}
