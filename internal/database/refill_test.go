@@ -34,6 +34,7 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{off + "SELECT 1|" + empty, refused},
 			{"BEGIN;" + off + "|" + empty, refused},
 			{off + "BEGIN|" + empty, refused},
+			{off + "|BEGIN;" + empty + fill + "CREATE TABLE y AS SELECT * FROM c; DELETE FROM c; INSERT INTO c SELECT * FROM y; END", refused},
 			{off + "|DROP TABLE p|" + empty, refused},
 			{off + "|BEGIN; DELETE FROM p WHERE id = 1; COMMIT", refused},
 			{off + "SELECT 1; PRAGMA legacy_alter_table = ON|!" + empty, refused},
@@ -44,7 +45,6 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{"BEGIN;" + off + empty + fill + "DELETE FROM c; COMMIT", letsGo}, // as fixtures are loaded
 			{"BEGIN;" + off + on + empty + "COMMIT", letsGo},
 			{copies + empty + fill, letsGo},
-			{off + "|BEGIN;" + empty + "DELETE FROM c; COMMIT", letsGo},
 			{off + "|DELETE FROM c|" + empty, letsGo},
 			{off + "|" + on + empty, letsGo},
 			{off + "|" + on + "|!" + empty, letsGo},

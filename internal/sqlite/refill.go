@@ -14,7 +14,7 @@ import (
 //   - SQLite itself would have lost that OFF, as inside a transaction. Actions then run as they do on a file, but not
 //     for a refill, which empties a table to fill it again.
 //
-// A transaction that empties a table is judged at its end, since it may go on to empty the children too.
+// In the second case a transaction is judged at its end, since it may go on to empty the children too.
 // See journal/decisions/changing-tables.md.
 
 // A KeysWord is the last that a client has said of foreign keys. The values are stored.
@@ -94,23 +94,15 @@ func (g *refillGuard) admit(s *Stmt, args []Value) error {
 		return nil
 	}
 	var err error
-	word, refills := NoWord, r.All
+	word := NoWord
 	if !c.chosen && g.word != KeysOn && g.elsewhere != nil {
 		word, err = g.elsewhere.StrayWord()
 	}
-	if err == nil && !refills && g.ignored && word != KeysMissed {
-		refills, err = c.Schema().ReadsCopy(r)
-	}
-	if err != nil || word == NoWord && !g.ignored {
+	switch {
+	case err != nil || word == NoWord && !g.ignored:
 		return err
-	}
-	if refills {
-		if staked, err := g.stake(c, r.Table); staked || err != nil {
-			return err
-		}
-	}
-	if word != KeysMissed {
-		return nil
+	case word != KeysMissed:
+		return g.admitRefill(c, r)
 	}
 	g.rehearsing = true
 	defer func() { g.rehearsing = false }()
@@ -120,18 +112,25 @@ func (g *refillGuard) admit(s *Stmt, args []Value) error {
 	return schema.UnaskedActionIn(c.Schema(), s.sql, schema.UnexpectedAction)
 }
 
-// stake has the transaction keep the children of a table that is about to be emptied, and reports whether there are any.
-func (g *refillGuard) stake(c *Conn, table string) (bool, error) {
-	stakes, err := c.Schema().Stakes(table)
+// admitRefill has the transaction keep a table's children, if a removal seems to be a refill's.
+func (g *refillGuard) admitRefill(c *Conn, r schema.Removal) (err error) {
+	refills := r.All
+	if !refills && g.ignored {
+		refills, err = c.Schema().ReadsCopy(r)
+	}
+	if !refills {
+		return err
+	}
+	stakes, err := c.Schema().Stakes(r.Table)
 	if len(stakes) > 0 && c.Autocommit() {
-		return true, stakes[0].Loss()
+		return stakes[0].Loss()
 	}
 	for _, s := range stakes {
 		if !slices.ContainsFunc(g.stakes, s.SameKey) {
 			g.stakes = append(g.stakes, s)
 		}
 	}
-	return len(stakes) > 0, err
+	return err
 }
 
 // end runs a statement that may commit a transaction which has stakes.

@@ -106,6 +106,7 @@ after an `OFF` inside a transaction, at the head of a dump, or on a stream that 
 | A flag in the baton | Kept, but it serves only a stream that lasts |
 | Refuse every client's actions | One script of an operator's would stop the application's deletions |
 | Refuse them after an `OFF` inside a transaction too | SQLite cascades there, and the comparisons with it hold Flotilla to that |
+| Let a transaction cascade if it goes on to empty the children too | Tried. One that refills the parent and then the child copies an empty child |
 | **Refuse the actions of the same token** | Chosen. A client object has one token, and the PRAGMA would not have reached beyond it |
 
 No node sees a program end, so the note must expire, or its successors would be refused for good. It lasts as long as an idempotency key. A program that counts on its `OFF` for longer, or under another token, is not noticed.
