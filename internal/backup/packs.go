@@ -244,12 +244,7 @@ func readSections(ctx context.Context, a *Archive, p *Pack) (err error) {
 	return nil
 }
 
-// LastStored returns when the store took the newest pack, by its own clock.
-func (v *PackView) LastStored() (last time.Time) {
-	for _, p := range v.Packs {
-		if p.stored.After(last) {
-			last = p.stored
-		}
-	}
-	return last
+// HasAfter reports whether any pack was made after a time.
+func (v *PackView) HasAfter(at int64) bool {
+	return slices.ContainsFunc(v.Packs, func(p *Pack) bool { return p.Time > at })
 }

@@ -3,8 +3,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -40,11 +40,8 @@ func (a Catalog) Later(ctx context.Context, secret *auth.Secret, except string) 
 	return later, nil
 }
 
-// Continues reports whether the archive has lists of the same group as another, and is not marked as parted.
-func (a Catalog) Continues(ctx context.Context, other *Archive) (bool, error) {
-	if marks, err := a.store.List(ctx, parted); err != nil || len(marks) > 0 {
-		return false, err
-	}
+// SameCluster reports whether two archives have lists of the same group.
+func (a Catalog) SameCluster(ctx context.Context, other *Archive) (bool, error) {
 	own, err := a.subgroups(ctx, "lists/")
 	if err != nil {
 		return false, err
@@ -55,26 +52,49 @@ func (a Catalog) Continues(ctx context.Context, other *Archive) (bool, error) {
 
 const (
 	outdated, parted = "outdated/", "parted/"
-	// byParted begins the name of a mark in outdated whose cluster had left in conflict.
-	byParted = "parted-"
+	// byParted names a mark in outdated whose cluster had left in conflict, with a time that no pack then followed.
+	byParted = "parted-%d-"
 )
 
-// MarkParted records that the archive's cluster has left another in conflict, as a clone or after a rollback.
-func (a Catalog) MarkParted(ctx context.Context) error { return a.putJSON(ctx, parted+random(4), "") }
+// MarkParted records that the archive's cluster has once left the one of some name in conflict, as a clone or after a rollback.
+func (a Catalog) MarkParted(ctx context.Context, name string) error {
+	return a.putJSON(ctx, parted+name, "")
+}
+
+// PartedFrom reports whether that has been recorded.
+func (a Catalog) PartedFrom(ctx context.Context, other *Archive) (bool, error) {
+	_, name := other.location.Split()
+	marks, err := a.store.List(ctx, parted)
+	return slices.ContainsFunc(marks, func(mark store.Item) bool { return mark.Name == name }), err
+}
 
 // Outdate records that a cluster has taken access away since it stopped saving to the archive.
 func (a Catalog) Outdate(ctx context.Context, inConflict bool) error {
-	if inConflict {
-		return a.putJSON(ctx, outdated+byParted+random(4), "")
+	if !inConflict {
+		return a.putJSON(ctx, outdated+random(4), "")
 	}
-	return a.putJSON(ctx, outdated+random(4), "")
+	at := time.Now().UnixMicro()
+	nodes, err := a.packNodes(ctx)
+	for i := 0; i < len(nodes) && err == nil; i++ {
+		var packs []*Pack
+		packs, err = a.ListPacks(ctx, nodes[i])
+		for _, p := range packs {
+			at = max(at, p.Time)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.putJSON(ctx, outdated+fmt.Sprintf(byParted, at)+random(4), "")
 }
 
 // Outdated reports whether that has been recorded. A cluster that left in conflict has no say if another went on saving
-// after it had spoken, given when that last was.
-func (a Catalog) Outdated(ctx context.Context, lastSaved time.Time) (bool, error) {
-	items, err := a.store.List(ctx, outdated)
-	return slices.ContainsFunc(items, func(mark store.Item) bool {
-		return !strings.HasPrefix(mark.Name, byParted) || !lastSaved.After(mark.Stored)
+// after it had spoken.
+func (a Catalog) Outdated(ctx context.Context, view *PackView) (bool, error) {
+	marks, err := a.store.List(ctx, outdated)
+	return slices.ContainsFunc(marks, func(mark store.Item) bool {
+		var at int64
+		_, plain := fmt.Sscanf(mark.Name, byParted, &at)
+		return plain != nil || !view.HasAfter(at)
 	}), err
 }

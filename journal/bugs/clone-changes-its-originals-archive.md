@@ -12,10 +12,13 @@ Status: fixed
 
 **Cause.** A conflict stopped only the savers. And a later archive with the same groups passed for the same cluster's, so its settings were taken whole.
 
-**Fix.** In conflict, nothing but a mark of a revocation is written to the archive. The next archive is marked as parted, and a recovery treats it like another cluster's.
-Such a cluster's revocations count only if nobody has saved to the old archive since. Whatever the marks say, no later archive lowers an epoch or brings back an older suspension.
+**Fix.** In conflict, nothing but a mark of a revocation is written to the archive. Each later archive is marked as parted from it.
+What such a cluster does counts only if nobody has saved to the old archive since, which tells a rollback from a clone. Whatever the marks say, no later archive lowers an epoch or brings back an older suspension.
 A clone that has not yet noticed the conflict cannot be told from its original.
 
-**Tests.** `TestACloneChangesNothingInItsOriginalsArchive` and `TestARollbackThatNobodyNoticedRevivesNoToken` in `test/backup`.
+The first fix forgot the conflict at a `backup stop` (`clone-that-stops-first-passes-for-its-original`), distrusted a rolled-back cluster too (`rolled-back-clusters-deletion-ends-no-token`),
+and went by the store's times, which a copy resets (`copied-archive-revives-a-token`). The tester of that fix found all three.
+
+**Tests.** `backup.TestOnlyALaterPackVoidsTheMarkOfAClusterThatLeftInConflict`, and `TestACloneChangesNothingInItsOriginalsArchive` and `TestARollbackThatNobodyNoticedRevivesNoToken` in `test/backup`.
 
 **Cost.** An erasure and a change of key first ask all nodes for the status.

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 )
@@ -35,8 +34,8 @@ func (s *site) snapshot() (back func()) {
 func TestACloneChangesNothingInItsOriginalsArchive(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
-	s.create("acme")
-	leaked := s.token("acme")
+	s.create("acme", "shop")
+	leaked, shop := s.token("acme"), s.token("shop")
 	s.start()
 	clone := s.snapshot()
 	for range 10 {
@@ -50,22 +49,24 @@ func TestACloneChangesNothingInItsOriginalsArchive(t *testing.T) {
 	s.awaitState("conflict")
 	s.want(1, "another cluster has written", "db erase acme --yes")
 	s.want(1, "another cluster has written", "backup rekey")
+	s.want(0, "", "backup stop")
 	s.start()
-	spare := s.sibling()
-	spare.want(0, "Recovered 1 of 1", "backup recover --from", first)
+	s.must(s.node().Delete("shop"))
+	s.awaitSaved()
+	spare := s.sibling() // so far it may have been rolled back
+	spare.want(0, "Recovered 2 of 2", "backup recover --from", first)
 	spare.wantAccess("acme", leaked, false)
 	spare.wantAccess("acme", good, true)
+	spare.wantAccess("shop", shop, false)
 
 	s.want(0, "", "db revoke acme")
 	staging := s.token("acme")
-	spare = spare.destroy()
-	spare.want(3, "needs new tokens", "backup recover --from", first) // it may have been rolled back
-	time.Sleep(time.Second)                                           // the store tells whole seconds
 	original()
 	s.exec("acme", insert)
 	s.bookmark("acme")
 	spare = spare.destroy()
-	spare.want(0, "Recovered 1 of 1", "backup recover --from", first)
+	spare.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	spare.wantAccess("shop", shop, true)
 	spare.wantAccess("acme", staging, false)
 	spare.wantAccess("acme", good, true)
 }

@@ -54,8 +54,14 @@ func (b *Backup) Start(ctx context.Context, url string, keep time.Duration) erro
 	if err = b.probeAll(ctx, next.Archive); err == nil {
 		err = b.set(ctx, old, next)
 	}
-	if err == nil && conflict {
-		archive.Catalog().MarkParted(ctx) // or else a recovery of the old one may end more tokens than it must
+	if err == nil && fresh {
+		parted := slices.Clone(b.View().Parted)
+		if conflict {
+			parted = append(parted, archiveName(old.Archive))
+		}
+		for _, name := range slices.Compact(parted) {
+			archive.Catalog().MarkParted(ctx, name) // or else it passes for one that was rolled back
+		}
 	}
 	if fresh && err != nil && !errors.Is(err, outcome.ErrUnknown) {
 		cleaning, cancel := context.WithTimeout(context.WithoutCancel(ctx), env.Patience)
@@ -63,6 +69,12 @@ func (b *Backup) Start(ctx context.Context, url string, keep time.Duration) erro
 		archive.Abandon(cleaning) // at worst a key is left, of an archive with nothing in it
 	}
 	return err
+}
+
+func archiveName(url string) string {
+	at, _ := store.Parse(url) // as it was when the cluster took it
+	_, name := at.Split()
+	return name
 }
 
 // refusal is for an error of a store, before anything has changed in the cluster.
@@ -160,6 +172,9 @@ func (b *Backup) set(ctx context.Context, old, next topology.Backup) error {
 				t.Former = append(slices.Clip(t.Former), topology.Former{
 					Archive: old.Archive, Until: time.Now().Add(old.Keep).Unix(), Parted: t.Backup.Conflict != "",
 				})
+			}
+			if t.Backup.Conflict != "" && t.Allows(format.Third) {
+				t.Parted = append(slices.Clip(t.Parted), archiveName(old.Archive))
 			}
 			t.Backup = next
 		default:

@@ -49,7 +49,7 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 	if err != nil {
 		return false, err
 	}
-	if r.outdated, err = r.from.Outdated(ctx, view.LastStored()); err != nil {
+	if r.outdated, err = r.from.Outdated(ctx, view); err != nil {
 		return false, err
 	}
 	last, missed := r.from.Archive, r.outdated
@@ -58,17 +58,21 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 		if s.lists, err = a.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
 			return false, err
 		}
-		if s.own, err = s.Continues(ctx, last); err == nil {
-			s.outdated, err = s.Outdated(ctx, time.Time{})
+		var parted bool
+		if s.own, err = s.SameCluster(ctx, last); err == nil {
+			parted, err = s.PartedFrom(ctx, r.from.Archive)
+		}
+		if err == nil {
+			s.outdated, err = s.Outdated(ctx, new(backup.PackView))
 		}
 		if err != nil {
 			return false, err
-		} else if s.own && rootParts(s.lists) != nil {
-			last, missed = a, s.outdated
 		}
 		began := a.Started.UnixMicro()
-		rehearsal := slices.ContainsFunc(latest, func(l *backup.List) bool { return l.Time > began }) ||
-			slices.ContainsFunc(view.Packs, func(p *backup.Pack) bool { return p.Time > began })
+		rehearsal := slices.ContainsFunc(latest, func(l *backup.List) bool { return l.Time > began }) || view.HasAfter(began)
+		if s.own = s.own && !(parted && rehearsal); s.own && rootParts(s.lists) != nil {
+			last, missed = a, s.outdated
+		}
 		if s.own || !rehearsal { // which ran beside the cluster, and not in its place
 			r.sequels = append(r.sequels, s)
 		}

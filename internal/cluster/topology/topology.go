@@ -55,6 +55,8 @@ type Topology struct {
 	// Migrations changes with the released migrations, so that no cell has to poll the root for them.
 	Migrations uint64 `json:"migrations,omitempty"`
 	Backup     Backup `json:"backup,omitzero"`
+	// Parted names the archives that it has left in conflict. It is empty before format.Third.
+	Parted []string `json:"parted,omitempty"`
 	// Former is empty before format.Third.
 	Former    []Former  `json:"former,omitempty"`
 	Recovered Recovered `json:"recovered,omitzero"`
