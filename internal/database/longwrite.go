@@ -5,13 +5,21 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/database/timeshare"
 	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // longWrite is the processor time from which a call on the writer takes turns with other databases' calls.
 const longWrite = 8 * time.Millisecond
 
-// waitingWrites bounds the line. Each has a thread, and up to 8 MiB that it has borrowed from nobody.
-func waitingWrites() int { return int(min(machine.Memory()/(32<<20), 1024)) }
+// tooManyWrites bounds the line. Each has a thread, and up to 8 MiB that it has borrowed from nobody. Most have far less, so
+// a burst of them may be longer while the memory that the node measures is small.
+func tooManyWrites(waiting int) bool {
+	each := int64(4 << 20)
+	if rest := machine.Account.Entries()[2]; max(rest, sqlite.MemoryInUse()) > machine.Memory()/5 {
+		each = 32 << 20
+	}
+	return int64(waiting) >= min(machine.Memory()/each, 2048)
+}
 
 // A writePacer holds the call that runs on a tenant's connection to its turns. What the call waits for the
 // processor, in the line or in the kernel, is off its clock for as long as its patience lasts. After that it is refused,

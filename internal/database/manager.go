@@ -201,7 +201,7 @@ func newManager(h engine, o Options) *Manager {
 		born:       time.Now(),
 		boot:       rand.Uint32(),
 		reads:      timeshare.New(ReaderThreads(), placesPerCPU*ReaderThreads()),
-		writes:     timeshare.NewWrites(o.withDefaults().longWrites, waitingWrites()),
+		writes:     timeshare.NewWrites(o.withDefaults().longWrites, tooManyWrites),
 		roundTimer: time.NewTimer(roundWait),
 		closing:    make(chan struct{}),
 		scheduler:  scheduler{idle: make(chan struct{}, 1)},

@@ -9,8 +9,9 @@ The oldest gets half of the CPU, and three quarters once three others are 2 s ol
 one of 0.3 s for as long as an older one runs (middling-write-starves; `timeshare.TestAStreamOfBriefWritesStarvesNoLongerOne`).
 
 **A second one.** The line had no bound, since the number of long writes never had one. But the lack of CPU had kept newcomers from starting. Now 50 long `REGEXP` writes a second all started and waited,
-each with some megabytes, and got a node killed (waiting-regexp-writes-kill-a-node, by the same tester). So it has a place for each 32 MiB of the node, and beyond that a newcomer takes the place of the
-youngest (`timeshare.TestAFullLineRefusesAtOnceButTakesABriefWrite`).
+each with some megabytes, and got a node killed (waiting-regexp-writes-kill-a-node, by the same tester). So in a full line a newcomer takes the place of the
+youngest (`timeshare.TestAFullLineRefusesAtOnceButTakesABriefWrite`). A fixed 96 places on 3 GiB refused up to half of a burst of 200 writes of 20 to 60 ms, all of which used to commit
+(burst-of-brief-writes-is-refused). So there are 768, until the measured memory passes a fifth of the node.
 
 These were rejected on paper:
 

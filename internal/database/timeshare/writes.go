@@ -18,7 +18,8 @@ const (
 // that some finish however many there are. The rest go alternately to the one that has had least, so that a brief write
 // ends soon, and to the one that has waited longest, so that brief ones starve nobody. It is safe for concurrent use.
 type Writes struct {
-	slots, places int
+	slots int
+	full  func(waiting int) bool
 
 	mu        sync.Mutex
 	line      []*Write // oldest first
@@ -27,8 +28,10 @@ type Writes struct {
 	reviewing bool     // a review is scheduled
 }
 
-// NewWrites returns a line in which so many run at once, and so many more have a place to wait.
-func NewWrites(slots, places int) *Writes { return &Writes{slots: slots, places: places} }
+// NewWrites returns a line in which so many run at once. full says whether those that wait leave no room for another.
+func NewWrites(slots int, full func(waiting int) bool) *Writes {
+	return &Writes{slots: slots, full: full}
+}
 
 // A Write belongs to one goroutine. Its fields are guarded by Writes.mu.
 type Write struct {
@@ -47,7 +50,7 @@ type Write struct {
 func (q *Writes) Join(ended func() bool) *Write {
 	w := &Write{q: q, joinedAt: time.Now(), ended: ended, woken: make(chan bool, 1)}
 	q.locked(func() {
-		for i := len(q.line) - 1; i >= q.slots && len(q.line) >= q.slots+q.places; i-- {
+		for i := len(q.line) - 1; i >= q.slots && q.full(len(q.line)-q.slots); i-- {
 			if other := q.line[i]; other.waiting {
 				other.wake(false)
 				q.line = slices.Delete(q.line, i, i+1)

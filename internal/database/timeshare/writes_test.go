@@ -11,12 +11,14 @@ import (
 
 const step = 4 * time.Millisecond
 
+func places(n int) func(int) bool { return func(waiting int) bool { return waiting >= n } }
+
 // race starts writes that need so much work, in that order, on one processor. It returns when each ended, and
 // minus that for one that was refused.
 func race(t *testing.T, patience time.Duration, work ...time.Duration) []time.Duration {
 	ended := make([]time.Duration, len(work))
 	synctest.Test(t, func(t *testing.T) {
-		q, began := NewWrites(1, 100), time.Now()
+		q, began := NewWrites(1, places(100)), time.Now()
 		var processor sync.Mutex
 		var all sync.WaitGroup
 		for i, need := range work {
@@ -67,7 +69,7 @@ func TestABriefWriteDoesNotWaitForLongOnes(t *testing.T) {
 
 func TestAFullLineRefusesAtOnceButTakesABriefWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, never := NewWrites(1, 2), func() bool { return false }
+		q, never := NewWrites(1, places(2)), func() bool { return false }
 		oldest := q.Join(never)
 		oldest.Yield(0, 0)
 		answers := make([]string, 5)
@@ -88,7 +90,7 @@ func TestAFullLineRefusesAtOnceButTakesABriefWrite(t *testing.T) {
 
 func TestAStreamOfBriefWritesStarvesNoLongerOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, began := NewWrites(1, 100), time.Now()
+		q, began := NewWrites(1, places(100)), time.Now()
 		write := func(work time.Duration) {
 			w := q.Join(func() bool { return false })
 			defer w.Leave()
@@ -115,7 +117,7 @@ func TestAStreamOfBriefWritesStarvesNoLongerOne(t *testing.T) {
 
 func TestAWriteThatIsSilentOrStandsAsideKeepsNobodyWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, never, began := NewWrites(1, 100), func() bool { return false }, time.Now()
+		q, never, began := NewWrites(1, places(100)), func() bool { return false }, time.Now()
 		a, b, c := q.Join(never), q.Join(never), q.Join(never)
 		a.Yield(0, 0)
 		if a.StandAside(); !b.Yield(0, 0) || time.Since(began) > 0 {
