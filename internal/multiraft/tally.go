@@ -38,6 +38,7 @@ const (
 	unavailable
 	atRisk
 	damaged
+	goesAside
 	traits
 )
 
@@ -77,8 +78,9 @@ func (t *tally) recount() {
 // count brings a group's part in the census up to date.
 func (t *tally) count(g *group) {
 	var has [traits]bool
-	if g.state != removed && g.state != departing {
-		has[damaged] = g.file.Unusable() || g.ended()
+	if g.state != removed {
+		has[goesAside] = g.state == departing
+		has[damaged] = (g.file.Unusable() || g.ended()) && !has[goesAside]
 		has[unavailable] = !g.members.quorum((*member).reachable)
 		has[leads] = g.lead != nil
 		has[leaderless] = g.lead == nil && g.follower.believed() == nil

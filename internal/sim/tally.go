@@ -29,6 +29,7 @@ func (p *process) checkBooks() {
 		}
 	}
 	truth, counted := e.Groups(), e.Stats()
+	counted.Damaged += counted.Departing
 	for _, s := range truth {
 		known := b.statuses[s.Group]
 		// The log forgets terms as it is freed, which no sum depends on.
