@@ -33,7 +33,7 @@ func (m *migrator) adopt(ctx context.Context, l migrate.Listing) error {
 			_, waits := slices.BinarySearch(waiting, name)
 			return waits && !slices.Contains(m.only, name)
 		})
-	} else if len(waiting) > 0 && !m.resume && l.Migrations[len(l.Migrations)-1].Done <= migrate.Canaries {
+	} else if len(waiting) > 0 && !m.resume {
 		if len(failures) == len(waiting) && len(waiting) > migrate.Canaries {
 			failures, err = m.tryOn(ctx, l, waiting[:migrate.Canaries])
 		}

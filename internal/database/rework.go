@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -19,14 +21,38 @@ func ReworkImport(ctx context.Context, f *disk.Temp, room io.Writer, work func(*
 	defer sqlite.Contain(&err)
 	file := spillingFile{importFile{f}, room}
 	limit := DefaultMaxCallTime * time.Duration(1+file.Size()/int64(file.SpillAfter())) // as for a call that rewrites it
-	err = asSystem(file, FileOptions(f.Dir), limit, func(conn *sqlite.Conn) error {
+	err = asSystem(file, FileOptions(f.Dir), 0, func(conn *sqlite.Conn) error {
 		defer context.AfterFunc(ctx, conn.Interrupt)()
-		work(conn)
+		interruptAfter(limit, conn, work)
 		conn.Rollback()
 		conn.Leave() // which checks that other connections can load the schema
 		return nil
 	})
 	return cmp.Or(f.Err(), ctx.Err(), err)
+}
+
+// interruptAfter counts only the time for which work has had a processor, which files that arrive together share.
+func interruptAfter(limit time.Duration, conn *sqlite.Conn, work func(*sqlite.Conn)) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread, done := threadID(), make(chan struct{})
+	end := threadTime(thread) + limit
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer close(done)
+	watcher.Go(func() {
+		for ticks := time.Tick(100 * time.Millisecond); ; {
+			select {
+			case <-done:
+				return
+			case <-ticks:
+			}
+			if threadTime(thread) > end {
+				conn.Interrupt()
+			}
+		}
+	})
+	work(conn)
 }
 
 // A spillingFile is a sqlite.Spiller.

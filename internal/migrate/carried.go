@@ -61,16 +61,16 @@ func (m *Migrator) hadEarlier(ctx context.Context, file Migration) (bool, error)
 // following it. Once databases have its checksums, it can no longer be corrected.
 func (l Listing) CheckAdoptable(ctx context.Context, files []Migration, adopted []Mark) error {
 	files = files[:min(len(files), len(adopted))]
-	if len(files) == 0 || len(l.Migrations) > 0 || len(l.Carried) > 0 {
-		return nil
-	}
 	ran, why, err := runOnEmpty(ctx, files, parse)
-	if err != nil || why == nil {
+	if err != nil || why == nil || l.Status(files[ran].Name).Done > 0 || slices.Contains(l.Carried, files[ran].Name) {
 		return err
 	}
 	// A history may also build on tables that the application makes.
 	if ranEarlier, _, err := runOnEmpty(ctx, files, parseEarlier); err != nil || ranEarlier <= ran {
 		return err
+	}
+	if l.Lists(files[ran].Name) {
+		why = fmt.Errorf("%v. The cluster takes the correction once a database has failed it, so create one", why)
 	}
 	return fmt.Errorf("%w migration %q: each new database would fail it, so correct it first: %v",
 		cluster.ErrInvalid, files[ran].Name, why)

@@ -41,7 +41,7 @@ func TestOnlyARunUnderTheEarlierRulesIsTakenForOne(t *testing.T) {
 
 func TestAHistoryIsAdoptedOnlyIfNewDatabasesCanFollowIt(t *testing.T) {
 	for sql, refused := range map[string]bool{quotedString: true, table: false, "ALTER TABLE own ADD x": false} {
-		var l Listing
+		l := Listing{Migrations: []Status{{Name: "1", Failed: 1}}} // as after a run that has left all alone
 		files := []Migration{{"1", "CREATE TABLE u (n)"}, {"2", sql}}
 		err := l.CheckAdoptable(t.Context(), files, l.Marks(files))
 		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "cash") {

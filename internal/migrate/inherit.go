@@ -1,10 +1,9 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
-	"errors"
 
-	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -12,35 +11,44 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// Inherit is for a file with an earlier state of a database. If that has no ledger, and another tool may have
-// migrated it, the file is marked to be left alone.
-func (m *Migrator) Inherit(ctx context.Context, source string, f *disk.Temp) error {
+// Inherit is for a file with a state of a database: of the group that has its name, or else of the one given. It
+// reports whether that has tables and no ledger, and another tool may have migrated it. The file is then marked to be
+// left alone, unless there are no migrations yet, so that the directory's note is enough.
+func (m *Migrator) Inherit(ctx context.Context, source string, group uint64, f *disk.Temp) (unknown bool, _ error) {
 	if size, err := f.Size(); err != nil || size == 0 {
-		return systemsql.Harmless(err)
+		return false, systemsql.Harmless(err)
 	}
-	return systemsql.Harmless(database.EditImport(f, func(file *sqlite.Conn) error {
-		if ledger, err := ledgerOf(file); err != nil || ledger != nil {
-			return nil // a visit meets the error again
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	err := database.EditImport(f, func(file *sqlite.Conn) error {
+		tables := 0
+		ledger, err := ledgerOf(file)
+		if cmp.Or(err, file.Query(listTables, nil, func(*sqlite.Stmt) { tables++ })) != nil || ledger != nil || tables == 0 {
+			return nil // a visit meets an error again
 		}
-		foreign, err := within(ctx, func(ctx context.Context) (bool, error) { return m.cameFromElsewhere(ctx, source) })
-		if !foreign {
+		if unknown, err = m.mayBeFromElsewhere(ctx, source, group); err != nil || !unknown {
+			return err
+		}
+		if c, err := m.readingForNew(ctx, source); err != nil || len(c.history) == 0 {
 			return err
 		}
 		return file.Query(markDoubt, nil, nil)
-	}))
+	})
+	return unknown, systemsql.Harmless(err)
 }
 
-func (m *Migrator) cameFromElsewhere(ctx context.Context, name string) (bool, error) {
+// mayBeFromElsewhere is false only if the directory, or the database's present ledger, shows that it is not.
+func (m *Migrator) mayBeFromElsewhere(ctx context.Context, name string, group uint64) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	db, err := m.cluster.Directory().Get(ctx, name)
-	if err == nil && db.Schema.PastUnknown() {
-		c, err := m.readingForNew(ctx, name)
-		return err == nil && len(c.history) > 0, err // or else the directory's note is enough
-	} else if err != nil || db.State != directory.Live {
-		return false, err
+	if err != nil || db.Schema.PastUnknown() || group != 0 && group != db.Group {
+		return true, err
 	}
-	adopted, err := m.firstColumn(ctx, db, listAdopted)
-	if lacksTable(err) || errors.Is(err, cluster.ErrNotFound) || err != nil && db.Schema.Migrated <= 0 {
-		return false, nil
+	if db.State == directory.Live {
+		if adopted, err := m.firstColumn(ctx, db, listAdopted); err == nil || lacksTable(err) {
+			return len(adopted) > 0, nil
+		}
 	}
-	return len(adopted) > 0 || err != nil, nil // a database that cannot say must not keep its backup from use
+	return db.Schema.Migrated > 0, nil
 }

@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** A database's own record now says under which rules a file ran: only the earlier ones write its time in whole seconds. A submission asks the first 16 databases, and keeps the earlier
 rules for a file that one of them has had so. A new column or table would have needed a change to every record that exists.
 
-Another tool's history was never accepted anywhere, so it gets today's rules. Before `--applied-through` records its checksums, the command runs it on an empty file, and refuses what only today's rules refuse.
+Another tool's history was never accepted anywhere, so it gets today's rules. Before `--applied-through` records its checksums, the command runs it on an empty file, and refuses what only today's rules refuse, also if an earlier run has submitted it (`left-alone-history-leaves-new-databases-failing`).
 To give it the earlier rules would have let a database that is behind store a column's name in every row.
 
 **Test.** `migrate.TestACarriedMigrationKeepsItsMeaning`, `TestOnlyARunUnderTheEarlierRulesIsTakenForOne` and `TestAHistoryIsAdoptedOnlyIfNewDatabasesCanFollowIt`.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The note of an unknown past is in the directory, and followed no copy.
 
-**Fix.** A fork or an undelete takes it from its source's row. An export's manifest and the backup's lists carry it, in fields that 0.1.0 ignores.
+**Fix.** A fork or an undelete takes it from its source's row. An export's manifest and the backup's lists carry it, in fields that 0.1.0 ignores. A recovery gives it also to a database that the lists of that time still lack (`recovery-to-just-after-an-import-forgets-its-past`, found by the tester of the fixes).
 
 **Test.** `cli.TestAnImportIsStillLeftAloneAfterAnExport` and `backup.TestAnImportIsStillLeftAloneAfterAnUndeleteAndARecovery`.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A migration is released once no database is left to try, so that new ones get it. The adoption then retried all.
 
-**Fix.** The command adopts those that `--only` names, or else five, and the rest only if none has failed. To keep the migration unreleased would have served new databases without it.
+**Fix.** The command adopts those that `--only` names, or else five, and the rest only if none has failed. Other databases that have the file are no substitute: they may be new and empty (`sign-ups-cancel-a-left-alone-fleets-trial`, found by the tester of the fixes). To keep the migration unreleased would have served new databases without it.
 
 **Test.** `cli.TestAFleetThatWasLeftAloneStillGetsItsTrial`.
 

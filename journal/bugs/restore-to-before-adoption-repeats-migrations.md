@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** That state has no record. The file's migration did not look at the directory's note, and an adoption ends that note.
 
-**Fix.** Adopted rows of the record say so. A state without a record gets a table that has it left alone, if its database has such rows or waits for them. To copy those rows into it would be wrong for a state that is older than some of them.
+**Fix.** Adopted rows of the record say so. A state without a record gets a table that has it left alone, if its database has such rows or waits for them. So does one of which nothing can say, as after a deletion or of an earlier namesake: the first fix took those for harmless, which the tester of the fixes showed by `undelete-to-before-adoption-repeats-migrations` and `undelete-after-a-refused-import-forgets-its-past`. To copy those rows into it would be wrong for a state that is older than some of them.
 
 **Test.** `backup.TestAStateFromBeforeAnAdoptionIsLeftAlone`.
 

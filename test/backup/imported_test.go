@@ -41,7 +41,12 @@ func TestAStateFromBeforeAnAdoptionIsLeftAlone(t *testing.T) {
 	s.want(0, "", "db restore acme --migrate --at", acme)
 	s.want(0, "", "db restore own --migrate --at", own)
 	s.want(0, "", "migrate --applied-through 1", dir)
-	for name, rows := range map[string]int{"adopted": 0, "acme": 0, "own": 1} {
+	s.wantRows("acme", 0)
+	s.want(0, "", "db delete acme --yes")
+	s.want(0, "", "db fork acme deleted --migrate --at", acme)
+	s.want(0, "", "db create acme")
+	s.want(0, "", "db fork acme namesake --migrate --at", acme)
+	for name, rows := range map[string]int{"adopted": 0, "deleted": 0, "namesake": 0, "own": 1} {
 		s.wantRows(name, rows)
 	}
 }

@@ -113,6 +113,9 @@ func TestAFleetThatWasLeftAloneStillGetsItsTrial(t *testing.T) {
 	write(t, dir, "1_t.sql", "CREATE TABLE t (v)")
 	write(t, dir, "2_memo.sql", "CREATE TABLE memo (v)")
 	o.want(3, line("migrate", dir), "left alone")
+	for i := range 6 { // which say nothing of the imports
+		o.want(0, line(fmt.Sprint("db create new", i)))
+	}
 	for _, step := range []struct{ flags, gets, spared string }{{"--only a", "a", "c"}, {"", "f", "g"}, {"", "f", "g"}, {"--resume", "h", "b"}} {
 		o.want(3, line("migrate --applied-through 1 "+step.flags, dir))
 		o.want(0, line("migrate --applied", step.gets), "2_memo")

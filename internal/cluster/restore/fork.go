@@ -158,6 +158,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 			return err
 		}
 		restored = Restored{c.Name, reached}
+		f.life = h.Group
 		return b.createCopy(ctx, source, c, f, settings, founded)
 	})
 	return restored, err
@@ -275,13 +276,6 @@ func (b *Backup) checkMigrations(ctx context.Context, q Rewind, f *scratch) erro
 // createCopy makes a database with tokens of its own.
 func (b *Backup) createCopy(ctx context.Context, source string, c Copy, f *scratch, settings multiraft.Settings,
 	founded func(context.Context, uint64) error) error {
-	reading, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
-	original, err := b.Directory().Get(reading, source)
-	if err != nil {
-		return err
-	}
-	f.pastUnknown = original.Schema.PastUnknown()
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
@@ -323,7 +317,8 @@ func (b *Backup) create(ctx context.Context, db tenants.Ref, f *scratch, setting
 type scratch struct {
 	*disk.Temp
 	room        io.Writer
-	pastUnknown bool // as of the database that it is a copy of
+	life        uint64 // the group of which it is a copy, if another may have its name
+	pastUnknown bool   // see [Migrations]
 }
 
 func (s *scratch) WriteAt(p []byte, off int64) (int, error) {

@@ -67,8 +67,8 @@ type recovery struct {
 	later   []json.RawMessage
 	census  *backup.Census
 	results []Recovered
-	// pastUnknown has the [backup.Listed.PastUnknown] of each name.
-	pastUnknown map[string]bool
+	// pastKnown has the names that are listed without [backup.Listed.PastUnknown]. Lists lag behind their databases.
+	pastKnown map[string]bool
 	// keepsTokens is false if it is not known which were revoked.
 	keepsTokens bool
 	sequels     []sequel
@@ -184,6 +184,10 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 			return nil, unreadable(err)
 		}
 	}
+	r.pastKnown = map[string]bool{}
+	for _, db := range backup.InForce(lists) {
+		r.pastKnown[db.Name] = !db.PastUnknown
+	}
 	err = r.installRevocations(ctx, latest)
 	r.later = []json.RawMessage{rootParts(latest)[migrationsPart]}
 	for _, s := range r.sequels {
@@ -260,10 +264,6 @@ func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
 		r.note("the names of %d databases are lost; `flotilla backup export` gets each, given its name", r.census.Nameless)
 	}
 	r.update(func() { r.Total = len(r.census.Names) })
-	r.pastUnknown = map[string]bool{}
-	for _, db := range backup.InForce(lists) {
-		r.pastUnknown[db.Name] = db.PastUnknown
-	}
 	r.results = make([]Recovered, len(r.census.Names))
 	work.Each(r.census.Names, maxRestores, func(i int, name string) {
 		for attempt := 1; ; attempt++ {
@@ -331,7 +331,7 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 			return err
 		}
 		result.Mark, from.Reached, from.Problem = new(l.Mark(reached)), reached.Index, result.Problem
-		f.pastUnknown = r.pastUnknown[name]
+		f.pastUnknown = !r.pastKnown[name]
 		return r.create(ctx, tenants.Ref{Name: name}, f, settings, func(ctx context.Context, group uint64) error {
 			text, _ := json.Marshal(from) // it holds nothing that can fail
 			return r.Directory().RecordSource(ctx, name, group, string(text))

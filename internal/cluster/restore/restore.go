@@ -86,7 +86,7 @@ type Migrations interface {
 	InstallMigrations(ctx context.Context, saved json.RawMessage, later ...json.RawMessage) error
 	// Pending returns the migrations that a file would get under a name.
 	Pending(ctx context.Context, name string, f *disk.Temp) ([]string, error)
-	Inherit(ctx context.Context, source string, f *disk.Temp) error
+	Inherit(ctx context.Context, source string, group uint64, f *disk.Temp) (pastUnknown bool, _ error)
 	tenants.Migrations
 	CatchUp(ctx context.Context, name string) error
 	// These are for undoing a migration.
