@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
@@ -18,7 +19,8 @@ type History struct {
 	Doubt   int64
 	Partial bool
 
-	revives uint64 // the group that an undelete has made it from, or zero
+	doubtStored time.Time
+	revives     uint64 // the group that an undelete has made it from, or zero
 }
 
 // History lists a database's objects. The view of the packs comes first, so that a section which is
@@ -49,7 +51,7 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 		}
 	}
 	h := &History{Database: db, Logs: sectionsOf(packs.Packs, db.Group), Doubt: packs.Doubt, Partial: packs.Partial}
-	h.revives = revives
+	h.revives, h.doubtStored = revives, packs.doubtStored
 	for _, o := range byKey {
 		_, o.marked = markers[o.Key]
 		delete(markers, o.Key)

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store"
@@ -193,6 +194,7 @@ func missingPack(ctx context.Context, a *Archive, prefix, node string, marker st
 	if p == nil {
 		return nil, nil
 	}
+	p.stored = marker.Stored
 	gone, err := a.vanished(ctx, p.Key(), p.keyUnder(prefix))
 	if !gone {
 		return nil, err
@@ -222,11 +224,16 @@ func (a *Archive) packNodes(ctx context.Context) (nodes []string, _ error) {
 	return slices.Compact(nodes), nil
 }
 
-// ForgetMissing deletes the markers of the packs that have been missing for long.
+// ForgetMissing deletes the markers of the packs that have been missing for long, by the node's clock and the store's.
 func (a *Archive) ForgetMissing(ctx context.Context, v *PackView) error {
 	var keys []string
+	storeClock := sync.OnceValues(func() (time.Time, error) { return a.Probe(ctx) })
 	for _, p := range v.Missing {
-		if time.Since(time.UnixMicro(p.Time)) > orphansLast {
+		if time.Since(time.UnixMicro(p.Time)) <= orphansLast {
+			continue
+		} else if now, err := storeClock(); err != nil {
+			return err
+		} else if now.Sub(p.stored) > orphansLast {
 			keys = append(keys, p.markers()...)
 		}
 	}

@@ -111,6 +111,8 @@ type PackView struct {
 	// Doubt, unless it is zero, says that a pack is missing or unreadable. Any database whose history
 	// ends before that time, in Unix microseconds, may have had a later change in it.
 	Doubt int64
+	// doubtStored is the same by the store's clock, since a history may end in the stamps of a fast one.
+	doubtStored time.Time
 	// Partial says that some nodes' packs were left out.
 	Partial bool
 }
@@ -180,7 +182,7 @@ func (ps *Packs) read(ctx context.Context) (*PackView, error) {
 	}
 	for _, p := range v.Missing {
 		if p.Damage != nil {
-			v.Doubt = max(v.Doubt, p.Time)
+			v.doubt(p)
 		}
 	}
 	if err := ps.readFooters(ctx, v.Packs); err != nil {
@@ -189,10 +191,16 @@ func (ps *Packs) read(ctx context.Context) (*PackView, error) {
 	for i, p := range v.Packs {
 		// A run's packs are uploaded in order, and deleted in order.
 		if p.Damage != nil && p.sections == nil || i > 0 && v.Packs[i-1].Run == p.Run && v.Packs[i-1].Seq+1 != p.Seq {
-			v.Doubt = max(v.Doubt, p.Time)
+			v.doubt(p)
 		}
 	}
 	return v, nil
+}
+
+func (v *PackView) doubt(upTo *Pack) {
+	if v.Doubt = max(v.Doubt, upTo.Time); upTo.stored.After(v.doubtStored) {
+		v.doubtStored = upTo.stored
+	}
 }
 
 func (ps *Packs) readFooters(ctx context.Context, packs []*Pack) error {

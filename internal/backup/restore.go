@@ -39,7 +39,7 @@ func (h *History) chainTo(at At) (Chain, *Gap) {
 			}
 			return nil, gap
 		}
-		if end.Time < h.Doubt {
+		if end.Time < h.Doubt || h.storedBefore(h.doubtStored) {
 			gap.Cause = errDoubt
 			return nil, gap
 		}
@@ -50,6 +50,11 @@ func (h *History) chainTo(at At) (Chain, *Gap) {
 		}
 	}
 	return nil, gap
+}
+
+// storedBefore reports whether the store had taken all of its states by a time.
+func (h *History) storedBefore(t time.Time) bool {
+	return !slices.ContainsFunc(slices.Concat(h.Bases, h.Logs), func(o Object) bool { return !o.stored.Before(t) })
 }
 
 // Lacks returns the gap that a restore would meet, as far as the listing shows, or nil.
@@ -90,6 +95,7 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 	}
 	damaged := map[string]bool{}
 	var cause error
+	var sound Point // how far a replay has got before it met damage
 	for {
 		h = h.Hopeful()
 		for _, objects := range [][]Object{h.Bases, h.Logs} {
@@ -101,7 +107,11 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 		}
 		chain, gap := h.chainTo(at)
 		if gap != nil {
-			gap.Cause = cmp.Or(cause, gap.Cause)
+			if gap.Cause = cmp.Or(cause, gap.Cause); gap.Before != nil && sound.Index != at.Bookmark.Index {
+				if before, _ := ParseAt(gap.Before.Bookmark); before.Bookmark.Index < sound.Index {
+					gap.Before = new(h.Mark(sound)) // a log may hold an hour of changes
+				}
+			}
 			return Point{}, gap
 		}
 		r := replay{archive: ps.archive.metered(f, chain), file: f, target: at}
@@ -119,7 +129,9 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrOtherHistory) {
 			return r.reached, err
 		}
-		damaged[r.reading.id()], cause = true, err
+		if damaged[r.reading.id()], cause = true, err; r.reading.Kind == Log && errors.Is(err, ErrDamaged) {
+			sound = r.reached
+		}
 		if r.reading.Packed() && errors.Is(err, store.ErrNotFound) { // perhaps it has just been regrouped
 			lost := r.reading
 			if h, err = ps.History(ctx, db, time.Now()); err != nil {
@@ -169,7 +181,7 @@ type replay struct {
 	reading Object // to blame for ErrDamaged
 }
 
-// errArrived ends a replay at the first change that is too late.
+// errArrived ends a replay at its bookmark, or the first change that is too late.
 var errArrived = errors.New("arrived")
 
 func (r *replay) run(ctx context.Context, chain Chain) error {
@@ -281,6 +293,9 @@ func (r *replay) apply(run io.Reader) error {
 		}
 		if last = &c.Position; c.Time > r.highest.Time {
 			r.highest = Point{Index: c.Index, Time: c.Time}
+		}
+		if c.Index == r.target.Bookmark.Index {
+			return errArrived
 		}
 	}
 	return nil

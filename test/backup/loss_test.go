@@ -47,3 +47,20 @@ func TestARevocationThatCannotBeSavedSaysSo(t *testing.T) {
 	s.want(0, "a recovery would undo it", "db revoke acme")
 	s.wantAccess("acme", leaked, false)
 }
+
+func TestARestoreIsRefusedIfTheStoreHasLostWhatItWouldTakeBack(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	empty := s.bookmark("acme")
+	s.exec("acme", insert)
+	written := s.bookmark("acme")
+	_, release := s.holdUploads("/db/") // so that nothing mends it
+	storetest.Damages["lost"](t, storetest.Files(t, s.bucket.Dir, "/packs/")[0])
+	s.want(1, "could not be undone", "db restore acme --at", empty)
+	release()
+	s.try("backup verify")
+	s.awaitOutput("Restored acme", "db restore acme --at "+empty)
+	s.wantExport("acme", 1, "--at", written)
+}

@@ -66,6 +66,7 @@ func TestMarkersThatAnEarlierBuildLeavesBehindAreNoLoss(t *testing.T) {
 		must(t, errors.Join(err, os.WriteFile(path+".tmp", nil, 0o600))) // which keeps its directory
 		time.Sleep(regroupAfter + 2*watchEvery)
 		must(t, os.WriteFile(path, marker, 0o600))
+		must(t, os.Chtimes(path, time.Now(), time.Now())) // the store's clock is not simulated
 		time.Sleep(2 * watchEvery)
 		if w.want(OK); w.audit(w.groups[0]) > 0 {
 			t.Error("states are missing")

@@ -240,7 +240,7 @@ func (s *Saver) reportDatabases(r *Report) {
 		if errors.Is(s.chores[readingKey].err, backup.ErrKey) { // all that was saved is useless
 			lag = math.MaxInt64
 		}
-		if lag > MaxLag {
+		if lag > MaxLag && !s.takesOver(d) {
 			r.Behind++
 		}
 		r.Lag = max(r.Lag, min(lag, time.Since(s.archive.Started)))
@@ -275,4 +275,10 @@ func (s *Saver) reportDatabases(r *Report) {
 	if r.Behind > 0 {
 		r.note(Behind, "%d of its databases are not known to be saved up to %v ago", r.Behind, MaxLag)
 	}
+}
+
+// takesOver reports whether a database's lag may be long only because the node has just begun to lead it.
+func (s *Saver) takesOver(d *database) bool {
+	return time.Since(d.since) < handoverTime && d.since.Sub(s.started) > handoverTime && s.mayWrite() &&
+		(d.plan.doneAt.IsZero() || d.base == soundBase || !d.tenant())
 }

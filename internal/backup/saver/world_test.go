@@ -40,12 +40,13 @@ type world struct {
 	nodes           []*node
 	pins            int
 	keep            time.Duration
-	unsound         bool   // every drill finds that
-	ended           bool   // the directory has no database
-	spare           int64  // on each disk
-	cells           bool   // each node is a cell of its own
-	seenUp, removed string // a node each; the others seem down
-	stuck           bool   // no file or log can be read
+	ahead           time.Duration // of the clock that stamps changes
+	unsound         bool          // every drill finds that
+	ended           bool          // the directory has no database
+	spare           int64         // on each disk
+	cells           bool          // each node is a cell of its own
+	seenUp, removed string        // a node each; the others seem down
+	stuck           bool          // no file or log can be read
 }
 
 // A group is one database, which every node has.
@@ -180,7 +181,7 @@ func (w *world) writeAt(g *group, data []byte, offset int64) {
 	must(w.t, err)
 	from, c := g.at, commit.Change{Delta: bytes.Clone(g.head.Seal())}
 	g.store.Commit(g.forgotten+g.at.Index+1, c.Delta)
-	g.at.Index, g.at.Time, g.at.File = g.at.Index+1, time.Now().UnixMicro(), g.store.Version()
+	g.at.Index, g.at.Time, g.at.File = g.at.Index+1, time.Now().Add(w.ahead).UnixMicro(), g.store.Version()
 	g.at.Changed = g.at.Index
 	c.Position = g.at
 	g.changes = append(g.changes, c)

@@ -207,7 +207,9 @@ func (o order) failure(err error) error {
 // overwrite is steps 2 to 4, given the receipt that step 1 went by.
 func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next receipt) (Rewound, error) {
 	// If the store is away, this fails before any call has had to wait.
-	if _, err := b.saveForUndo(ctx, o); err != nil {
+	if present, err := b.saveForUndo(ctx, o); err != nil {
+		return Rewound{}, err
+	} else if err := o.checkStillSaved(ctx, b, present); err != nil {
 		return Rewound{}, err
 	}
 	proposer, err := b.o.Host.Seize(ctx, o.Group)
@@ -264,6 +266,20 @@ func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ e
 	}
 	return "", fmt.Errorf("%w: the latest writes to %q cannot be saved now, so a restore could not be undone; "+
 		"see `flotilla backup status`", outcome.ErrRefused, o.Name)
+}
+
+// checkStillSaved looks for a state that the leader remembers having saved. It notices some losses only after an hour.
+func (o order) checkStillSaved(ctx context.Context, b *Backup, bookmark string) error {
+	a, err := b.open(ctx)
+	if err != nil {
+		return err
+	}
+	h, err := a.packs.History(ctx, backup.Database{Name: o.Name, Group: o.Group}, time.Now())
+	if at, _ := backup.ParseAt(bookmark); err == nil && h.Lacks(at) != nil {
+		return fmt.Errorf("%w: the store has lost some of the latest writes to %q, so a restore could not be undone; "+
+			"`flotilla backup verify` has them saved again", outcome.ErrRefused, o.Name)
+	}
+	return unreadable(err)
 }
 
 // difference returns the delta that makes a proposer's head the same as a file. If either is large, it stages the rest.

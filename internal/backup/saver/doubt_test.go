@@ -1,0 +1,92 @@
+package saver
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+func TestAFastLeaderHidesNoLostPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 2)
+		g, other := w.groups[0], w.groups[1]
+		w.set(func() { w.ahead = time.Hour })
+		w.writeForGood(g)
+		w.set(func() { w.ahead = 0 })
+		w.writeForGood(g)
+		w.writeForGood(other)
+		w.nodes[0].stop()
+		synctest.Wait()
+		for _, path := range w.objects("") {
+			if strings.Contains(path, "-0000000002-") {
+				must(t, os.Remove(path))
+			} else if !strings.Contains(path, "-0000000003-") {
+				must(t, os.Chtimes(path, time.Now(), time.Now())) // which is decades before the store's clock
+			}
+		}
+		must(t, w.silentlyShort(g))
+	})
+}
+
+// Only the nodes' clock is simulated, so to the store they are a day ahead.
+func TestAFastStewardKeepsTheProofOfALoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		w.writeForGood(w.groups[0])
+		w.nodes[0].stop()
+		must(t, os.Remove(w.objects("/packs/")[0]))
+		time.Sleep(2 * day)
+		for _, left := range []int{1, 0} {
+			view, err := w.archive.Packs(nil).View(t.Context(), time.Now())
+			must(t, err)
+			must(t, w.archive.ForgetMissing(t.Context(), view))
+			markers := w.objects("/footers/")
+			if len(markers) != left {
+				t.Fatalf("%d markers are left, want %d", len(markers), left)
+			}
+			for _, path := range markers {
+				must(t, os.Chtimes(path, time.Now(), time.Now()))
+			}
+		}
+	})
+}
+
+func TestDamageAtTheEndOfALogCostsOnlyThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		g := w.groups[0]
+		w.writeForGood(g)
+		sound := g.at
+		w.write(g, 15000)
+		time.Sleep(regroupAfter + 2*watchEvery)
+		w.nodes[0].stop()
+		storetest.Damages["corrupt"](t, w.objects(".log")[0])
+		f, _ := disk.NewMem(nil).Open("file", disk.Create)
+		reached, gap, err := w.archive.Packs(nil).RestoreNearest(t.Context(), g.Database, backup.At{}, time.Time{}, f)
+		if got, _ := pages.Measure(f); err != nil || gap == nil || got != sound.File {
+			t.Errorf("it reaches entry %d, and %d is sound: %v, %v", reached.Index, sound.Index, gap, err)
+		}
+	})
+}
+
+func TestAHandoverIsNotCalledBehindAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		time.Sleep(2 * MaxLag)
+		w.write(w.groups[0], 100)
+		w.set(func() { w.stuck = true })
+		w.crash(0)
+		if _, r := w.state(); w.nodes[1].Report(t.Context()).Behind > 0 || r.Lag < MaxLag {
+			t.Errorf("%+v", r)
+		}
+		time.Sleep(handoverTime)
+		w.want(Behind)
+	})
+}

@@ -1,0 +1,16 @@
+# A fast clock hid the loss of a pack
+
+Status: fixed
+
+**Found by.** The tester of contracts, from the code. Both were then reproduced in tests.
+
+**How it showed.** A database's last saved change had the stamp of a fast leader, and the pack with its next change was lost with its marker. A recovery ended early without a word.
+And a steward whose clock was a day ahead deleted the markers that prove a loss.
+
+**Cause.** Each compared the clocks of two nodes.
+
+**Fix.** Each also goes by the store's own times. A hole still goes unseen if the fast leader's packs were regrouped after it.
+
+**Tests.** `saver.TestAFastLeaderHidesNoLostPack` and `TestAFastStewardKeepsTheProofOfALoss`.
+
+**Cost.** A copy of an archive that has such a hole may doubt more of its databases, since copying changes those times.
