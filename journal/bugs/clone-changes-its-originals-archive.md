@@ -18,6 +18,8 @@ A clone that has not yet noticed the conflict cannot be told from its original.
 
 The first fix forgot the conflict at a `backup stop` (`clone-that-stops-first-passes-for-its-original`), distrusted a rolled-back cluster too (`rolled-back-clusters-deletion-ends-no-token`),
 and went by the store's times, which a copy resets (`copied-archive-revives-a-token`). The tester of that fix found all three.
+The clone of an idle cluster looks like a rollback (`clone-of-an-idle-cluster-passes-for-a-rollback`), so a parted archive can end tokens, but its own open nothing.
+That case still shows the real tokens ended, which the recovery says: the bucket is the same in both stories.
 
 **Tests.** `backup.TestOnlyALaterPackVoidsTheMarkOfAClusterThatLeftInConflict`, and `TestACloneChangesNothingInItsOriginalsArchive` and `TestARollbackThatNobodyNoticedRevivesNoToken` in `test/backup`.
 

@@ -61,6 +61,9 @@ func TestACloneChangesNothingInItsOriginalsArchive(t *testing.T) {
 
 	s.want(0, "", "db revoke acme")
 	staging := s.token("acme")
+	spare = spare.destroy()
+	spare.want(0, "needs new tokens", "backup recover --from", first)
+	spare.wantAccess("acme", staging, false)
 	original()
 	s.exec("acme", insert)
 	s.bookmark("acme")

@@ -70,16 +70,16 @@ func (s *Saver) keepReserve(ctx context.Context) {
 		if f.round(ctx) {
 			neededAt = time.Now()
 		} else if time.Since(neededAt) > reserveLasts {
-			s.reserve.Forget(func(group, _ uint64) bool { return !s.hasReplica(group) })
+			s.reserve.Forget(func(group, _ uint64) bool { return !f.hasReplica(group) })
 		}
 		sleep(ctx, releaseEvery)
 	}
 }
 
-func (s *Saver) hasReplica(group uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.replicas[group].tenant
+func (f *holder) hasReplica(group uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.replicas[group].tenant
 }
 
 // look takes in the last scan. It needs f.holding.

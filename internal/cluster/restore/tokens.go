@@ -35,6 +35,8 @@ type sequel struct {
 	lists []*backup.List
 	// own says that the same cluster has written it. Another may have recovered it, or be its clone.
 	own bool
+	// parted says that it has left the recovered one in conflict. It may be the clone of a cluster that has been idle since.
+	parted bool
 	// outdated says that it has missed a revocation itself.
 	outdated bool
 }
@@ -58,9 +60,8 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 		if s.lists, err = a.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
 			return false, err
 		}
-		var parted bool
 		if s.own, err = s.SameCluster(ctx, last); err == nil {
-			parted, err = s.PartedFrom(ctx, r.from.Archive)
+			s.parted, err = s.PartedFrom(ctx, r.from.Archive)
 		}
 		if err == nil {
 			s.outdated, err = s.Outdated(ctx, new(backup.PackView))
@@ -70,7 +71,7 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 		}
 		began := a.Started.UnixMicro()
 		rehearsal := slices.ContainsFunc(latest, func(l *backup.List) bool { return l.Time > began }) || view.HasAfter(began)
-		if s.own = s.own && !(parted && rehearsal); s.own && rootParts(s.lists) != nil {
+		if s.own = s.own && !(s.parted && rehearsal); s.own && rootParts(s.lists) != nil {
 			last, missed = a, s.outdated
 		}
 		if s.own || !rehearsal { // which ran beside the cluster, and not in its place
@@ -117,7 +118,7 @@ var errMissed = errors.New("its tokens may have been revoked since, so it needs 
 // a deletion. The error is backup.ErrDamaged if they cannot be told, and errMissed comes with those that may be outdated.
 func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (multiraft.Settings, error) {
 	l, ended, err := followLives(lives[0], lives)
-	outdated := r.outdated
+	outdated, foreign := r.outdated, false
 	for _, s := range r.sequels {
 		if err != nil {
 			break
@@ -133,6 +134,7 @@ func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (mu
 			if l, ended, err = followLives(l, lives); l.Settings.NotBefore < before.NotBefore {
 				l.Settings.NotBefore = before.NotBefore // it was rolled back or cloned, and had not noticed
 			}
+			foreign = foreign || s.parted && l.Settings.NotBefore > before.NotBefore
 			if outdated = s.outdated; l.Settings.SuspensionVersion < before.SuspensionVersion {
 				l.Settings.Suspension, l.Settings.SuspensionVersion = before.Suspension, before.SuspensionVersion
 			}
@@ -144,7 +146,7 @@ func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (mu
 		return multiraft.Settings{}, err
 	}
 	settings := l.Settings
-	if ended || outdated {
+	if ended = ended || foreign; ended || outdated {
 		settings.NotBefore = 0
 	}
 	if !ended && outdated && r.keepsTokens { // or else that is said of all
