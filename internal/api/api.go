@@ -146,8 +146,8 @@ func New(o Options) (*Server, error) {
 		Peers: o.Peers, IsMember: func(node string) bool { return o.Cluster.HTTPAddress(node) != "" },
 	})
 	s.sockets = socket.NewServer(s.controller, socket.Options{
-		Share: min(max(s.o.MaxConnections/3, 1), maxSockets), PingInterval: o.PingInterval,
-		Registerer: o.Registerer, Logger: s.o.Logger,
+		Share: min(max(s.o.MaxConnections/3, 1), maxSockets), Total: s.o.MaxConnections - s.o.MaxConnections/16,
+		PingInterval: o.PingInterval, Registerer: o.Registerer, Logger: s.o.Logger,
 	})
 	s.mux = s.routes()
 	s.http = &http.Server{

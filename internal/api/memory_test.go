@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
@@ -139,4 +141,38 @@ func TestARevokedTokenReservesNothing(t *testing.T) {
 	s.write(fmt.Sprintf(`{"type":"hello","jwt":%q}`, token))
 	s.send(fmt.Sprintf(`"store_sql","sql_id":1,"sql":%q`, strings.Repeat("x", 15_000)))
 	s.awaitClose(websocket.StatusPolicyViolation)
+}
+
+func TestALargeCallIsHeldOnce(t *testing.T) {
+	const size = 24 << 20
+	live := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	during := make(chan int, 1)
+	f := start(t, Options{Router: routerFunc(func(string, database.Call) database.Reply {
+		during <- live()
+		return database.Reply{Status: database.NotApplied}
+	})})
+	stmt := `"stmt":{"sql":"SELECT '` + strings.Repeat("x", size) + `'"}`
+	call := `{"baton":null,"requests":[{"type":"execute",` + stmt + `}]}`
+	message := []byte(`{"type":"request","request_id":9,"request":{"type":"execute","stream_id":1,` + stmt + `}}`)
+	s := f.hello("", "hello_ok")
+	s.send(`"open_stream","stream_id":1`)
+	for _, client := range []string{"a socket", "libsql-remote-go-0.0.1", "libsql-remote-0.9.0"} {
+		before := live()
+		if client == "a socket" {
+			check(t, s.ws.Write(t.Context(), websocket.MessageText, message))
+			s.await(9, "NOT_APPLIED")
+		} else {
+			f.do("POST /db/acme/v3/pipeline", text(call), workaround.VersionHeader, client)
+		}
+		if took := <-during - before; took > size*3/2 {
+			t.Errorf("a call of %d bytes from %s took %d", size, client, took)
+		}
+	}
+	runtime.KeepAlive(message)
+	runtime.KeepAlive(call)
 }

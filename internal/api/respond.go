@@ -15,13 +15,17 @@ var contentTypeJSON = []string{"application/json"}
 
 // respond sends a JSON body. A client that has gone is no concern of the handler's.
 func respond(w http.ResponseWriter, status int, body []byte) {
+	beginResponse(w, status, len(body))
+	_, _ = w.Write(body)
+}
+
+func beginResponse(w http.ResponseWriter, status, size int) {
 	h := w.Header()
 	h["Content-Type"] = contentTypeJSON
-	h["Content-Length"] = []string{strconv.Itoa(len(body))}
-	deadline := time.Now().Add(admission.TransferTime(int64(len(body))))
+	h["Content-Length"] = []string{strconv.Itoa(size)}
+	deadline := time.Now().Add(admission.TransferTime(int64(size)))
 	_ = http.NewResponseController(w).SetWriteDeadline(deadline)
 	w.WriteHeader(status)
-	_, _ = w.Write(body)
 }
 
 // linger is how long the body of a call that is refused is read.

@@ -86,7 +86,9 @@ func (s *Server) serveCall(
 		if c := connOf(r); c != nil {
 			visit.Conn, x.From = c.Conn, c.RemoteAddr()
 		}
-		nodesTurn(r, name)
+		if nodesTurn(r, name); len(body) > admission.Small {
+			body = bytes.Clone(body[:admission.Small]) // so that the hold covers the copy which a workaround sends in its place
+		}
 		response, client = s.tracker.Do(visit)
 		clientsTurn(w, r, name)
 	case p.Code == admission.NotApplied.Code:
@@ -97,7 +99,7 @@ func (s *Server) serveCall(
 		s.tracker.EndTransaction(grant, io.MultiReader(bytes.NewReader(body), r.Body))
 		response.Problem = p
 	}
-	if !response.Brief {
+	if response.Omitted == nil {
 		hold.Release()
 	}
 	defer hold.Release()
@@ -113,6 +115,10 @@ func (s *Server) serveCall(
 		fail(w, r, ofUnseenRepeat(r, response.Problem))
 	} else if kind == database.Cursor && hrana.HasSpooled(response.Body) {
 		s.streamCursor(w, s.tracker.Writer(w, visit, client), r, grant, response.Body)
+	} else if response.Omitted.Any() {
+		whole, size := response.Omitted.Restore(response.Body)
+		beginResponse(w, http.StatusOK, size)
+		_, _ = io.Copy(w, whole)
 	} else {
 		respond(s.tracker.Writer(w, visit, client), http.StatusOK, response.Body)
 	}

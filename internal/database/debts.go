@@ -1,6 +1,9 @@
 package database
 
-import "github.com/flotilla-db/flotilla/internal/sqlite"
+import (
+	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
 
 // debts is the memory that a database has borrowed from the node for what waits: responses for their
 // commit, and transactions for their next call.
@@ -58,7 +61,7 @@ func (d *debts) mayHold(j *job, response []byte) bool {
 	if len(response) <= freeHeld || more <= 0 || j.System {
 		return true
 	}
-	if !d.m.options.pool.Node.Borrow(d.held.Load(), more) {
+	if !d.m.options.pool.Node.Borrow(d.held.Load()+machine.Relayed.Held(j.Group), more) {
 		return false
 	}
 	j.borrowed += more

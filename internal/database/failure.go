@@ -117,7 +117,7 @@ var pipelines = sync.Pool{New: func() any { return new(hrana.Pipeline) }}
 // Without state it cannot tell whether an earlier attempt has committed the call's transaction. So
 // where NOT_APPLIED would be taken for the transaction's outcome, it says OUTCOME_UNKNOWN.
 func Failure(c Call, code, message string) []byte {
-	return failFirst(c, hrana.MaxStatements, code, message)
+	return failAll(c, nil, 0, code, message)
 }
 
 // Bar is Failure for a call that begins a transaction which its client can never have.
@@ -129,30 +129,31 @@ func Bar(c Call, code, message string) []byte {
 // briefRequests is more than stock clients send with one statement, and takes under 16 KiB to fail.
 const briefRequests = 16
 
-// BriefFailure is Failure for when there is no room for that. It has only the first requests' results.
-// If it lacks any, all that it has are the same error.
-func BriefFailure(c Call, code, message string) []byte {
-	return failFirst(c, briefRequests, code, message)
+// BriefFailure is Failure for when there is no room for that. It has only the first requests' results, and omits the
+// rest. If c is a [hrana.Outline], requests is how many it stands for.
+func BriefFailure(c Call, requests int, code, message string) ([]byte, *hrana.Omitted) {
+	rest := new(hrana.Omitted)
+	return failAll(c, rest, requests, code, message), rest
 }
 
-func failFirst(c Call, requests int, code, message string) (response []byte) {
+func failAll(c Call, rest *hrana.Omitted, requests int, code, message string) (response []byte) {
 	p := pipelines.Get().(*hrana.Pipeline)
 	defer pipelines.Put(p)
 	err := p.Glance(func() error {
 		err := decode(p, &c)
 		if err == nil {
-			response = failDecoded(p, &c, requests, code, message)
+			response = failDecoded(p, &c, rest, requests, code, message)
 		}
 		return err
 	})
 	if err != nil {
 		unread := &hrana.Pipeline{Requests: []hrana.Request{{Type: hrana.Execute}}}
-		return failDecoded(unread, &c, requests, code, message)
+		return failDecoded(unread, &c, rest, requests, code, message)
 	}
 	return response
 }
 
-func failDecoded(p *hrana.Pipeline, c *Call, requests int, code, message string) []byte {
+func failDecoded(p *hrana.Pipeline, c *Call, rest *hrana.Omitted, requests int, code, message string) []byte {
 	message = shorten(message)
 	closes, s := p.Baton == nil || p.Closes(), peekBaton(p.Baton)
 	s.carry(c)
@@ -176,22 +177,32 @@ func failDecoded(p *hrana.Pipeline, c *Call, requests int, code, message string)
 	if c.endsAnotherStream(&s, p) {
 		code, message = errOtherStream.Code, errOtherStream.Message
 	}
-	var out hrana.Writer
-	out.Reset(make([]byte, 0, 1024), c.Kind == Cursor)
-	for i := range min(requests, len(p.Requests)) {
+	answer := func(out *hrana.Writer, r *hrana.Request, terse bool) {
 		// Stored SQL dies with its stream. Clients send these requests without waiting for the
 		// answer, and take an error in one for the end of the stream, which hides the real one.
-		switch t := p.Requests[i].Type; {
-		case closes && requests >= len(p.Requests) &&
-			(t == hrana.Close || t == hrana.StoreSQL || t == hrana.CloseSQL):
+		switch t := r.Type; {
+		case closes && (t == hrana.Close || t == hrana.StoreSQL || t == hrana.CloseSQL):
 			out.OK(t)
-		case t == hrana.GetAutocommit && tells && requests >= len(p.Requests):
+		case t == hrana.GetAutocommit && tells:
 			out.Autocommit(!InTransaction(baton))
-		case out.Len() > maxFailure:
+		case terse:
 			out.Fail(code, code)
 		default:
-			s.failRequest(&out, &p.Requests[i], code, message)
+			s.failRequest(out, r, code, message)
 		}
+	}
+	var out hrana.Writer
+	out.Reset(make([]byte, 0, 1024), c.Kind == Cursor)
+	for i := range p.Requests {
+		if r := &p.Requests[i]; rest != nil && i >= briefRequests {
+			out.Omit(rest, r.Type, func(w *hrana.Writer) { answer(w, r, true) })
+		} else {
+			answer(&out, r, out.Len() > maxFailure)
+		}
+	}
+	if unseen := requests - len(p.Requests); unseen > 0 && len(p.Requests) > 0 && c.Kind != Cursor {
+		out.Omit(rest, hrana.Execute, func(w *hrana.Writer) { w.Fail(code, code) })
+		rest.Repeat(unseen - 1)
 	}
 	return out.Finish(baton)
 }

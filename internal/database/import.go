@@ -32,6 +32,9 @@ const (
 // maxImportedKeys bounds the index that the leader will keep in memory.
 const maxImportedKeys = 5_000_000
 
+// checking has a place for each file that is being checked, which takes a thread and some megabytes. The others wait.
+var checking = make(chan struct{}, 16*defaultWorkers())
+
 // CheckImport checks a file from outside, and makes it fit to be a replica. It takes whatever SQL
 // can have made of a database here. It returns an *ImportError if the fault is the file's. It does
 // not sync the file. A checkTime of zero is the default.
@@ -50,6 +53,8 @@ func checkImport(f importFile, checkTime time.Duration) error {
 		return err
 	}
 	limit := cmp.Or(checkTime, DefaultImportCheckTime) + time.Duration(size)*importTimePerByte
+	checking <- struct{}{}
+	defer func() { <-checking }()
 	outcome := make(chan error)
 	go func() {
 		thread := lockThread()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/logging"
 	"github.com/flotilla-db/flotilla/internal/machine"
 )
 
@@ -105,6 +106,7 @@ func (m *Manager) stopWorkers() {
 }
 
 func (m *Manager) work(w *worker) {
+	defer logging.ExitOnPanic()
 	for awake := true; awake && m.workUntilIdle(w); {
 		_, awake = <-w.wake
 	}

@@ -2,7 +2,6 @@ package database
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 
@@ -147,15 +146,4 @@ func TestNothingCommitsBehindABeginThatWasNeverStored(t *testing.T) {
 func TestOnlyAnInsertGivesTheNativeClientARowid(t *testing.T) {
 	withTable(t, Options{}).client().expectFrom(Native, "ok SQLITE_MISUSE",
 		"UPDATE t SET a = 5", "INSERT INTO t VALUES (last_insert_rowid())")
-}
-
-func TestARefusalWithoutRoomAnswersEveryRequest(t *testing.T) {
-	requests := slices.Repeat([]string{all}, 2*briefRequests)
-	response, broken := hrana.ParseResponse(BriefFailure(Call{Body: body("", requests...)}, hrana.CodeNotApplied, ""))
-	if broken != nil {
-		t.Fatal(broken)
-	} else if len(response.Answers) != len(requests) {
-		broken = errors.New("it has fewer results than the call has requests")
-	}
-	knownbug.Expect(t, "call-that-never-ran-is-not-told-so", broken)
 }

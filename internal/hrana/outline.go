@@ -12,26 +12,30 @@ const (
 	maxOutlined = 1 << 10
 	// anySQL stands for what an outline has left out. It might end a transaction, as that might.
 	anySQL = `"RELEASE any"`
-	// anyCall follows the baton of a call that is too long even in outline. It suits a cursor too.
-	anyCall = `,"requests":[{"type":"sequence","sql":` + anySQL + `}],` +
-		`"batch":{"steps":[{"stmt":{"sql":` + anySQL + `}}]}}`
+	// plainSQL stands for what has none of the words that could.
+	plainSQL = `"UPDATE"`
 )
+
+// anyCall follows the baton of a call that is too long even in outline. It suits a cursor too.
+func anyCall(sql string) string {
+	return `,"requests":[{"type":"sequence","sql":` + sql + `}],"batch":{"steps":[{"stmt":{"sql":` + sql + `}}]}}`
+}
 
 // Outline reads a call that there is no room for, and returns one of about limit bytes at most that
 // can be refused in its place: it has the same baton and requests, without arguments or long texts.
 // It must never be run. If the requests are too many, or do not arrive, one stands for all.
 //
 // continues says whether the call has a baton. The outline is nil if not, or if that is too long.
-func Outline(body io.Reader, limit int) (outline []byte, continues bool) {
+func Outline(body io.Reader, limit int) (outline []byte, requests int, continues bool) {
 	o := outliner{r: bufio.NewReader(body), limit: limit}
 	whole := o.scan()
 	switch {
 	case o.baton == nil:
-		return nil, o.continues
+		return nil, 0, o.continues
 	case whole && len(o.out) <= limit:
-		return o.out, true
+		return o.out, o.requests, true
 	}
-	return append(append([]byte(`{"baton":`), o.baton...), anyCall...), true
+	return append(append([]byte(`{"baton":`), o.baton...), anyCall(standIn(o.suspects > 0 || !whole))...), o.requests, true
 }
 
 // FindBaton returns that of a call which may be malformed or cut short, or nil.
@@ -50,12 +54,21 @@ type outliner struct {
 	limit      int
 	out, baton []byte
 	continues  bool
+	requests   int
+	suspects   int // the strings that could begin or end a transaction
+}
+
+func standIn(suspect bool) string {
+	if suspect {
+		return anySQL
+	}
+	return plainSQL
 }
 
 // scan reports whether it has read all of the call. It stops early at one without a baton.
 func (o *outliner) scan() bool {
 	var text, key []byte
-	depth, argsAt := 0, 0
+	depth, argsAt, inRequests := 0, 0, false
 	for {
 		c, err := o.r.ReadByte()
 		if err != nil {
@@ -70,8 +83,11 @@ func (o *outliner) scan() bool {
 			o.emit(token, argsAt)
 			continue
 		case '"':
-			var fits bool
-			if text, fits = o.readString(text[:0]); isBaton {
+			var fits, suspect bool
+			if text, fits, suspect = o.readString(text[:0]); suspect && argsAt == 0 && !isBaton {
+				o.suspects++
+			}
+			if isBaton {
 				if o.continues = true; fits {
 					o.baton = append([]byte(nil), text...)
 				}
@@ -80,11 +96,16 @@ func (o *outliner) scan() bool {
 				if verb := plainVerb.Find(text[:min(len(text), maxOutlined)]); verb != nil && depth > scriptDepth {
 					text = append(verb, '"')
 				} else {
-					text = append(text[:0], anySQL...)
+					text = append(text[:0], standIn(suspect)...)
 				}
 			}
 			token = text
 		case '{', '[':
+			if depth == 1 {
+				inRequests = string(key) == `"requests"`
+			} else if depth == 2 && inRequests {
+				o.requests = min(o.requests+1, MaxStatements)
+			}
 			if depth++; argsAt == 0 && (string(key) == `"args"` || string(key) == `"named_args"`) {
 				o.emit(token, 0)
 				argsAt = depth
@@ -111,20 +132,59 @@ func (o *outliner) emit(token []byte, argsAt int) {
 }
 
 // readString appends a string whose opening quote has been read, as far as the limit allows, and
-// reports whether that is all of it.
-func (o *outliner) readString(text []byte) (_ []byte, fits bool) {
+// reports whether that is all of it, and whether any of it is suspect.
+func (o *outliner) readString(text []byte) (_ []byte, fits, suspect bool) {
+	var w wordWatch
 	text = append(text, '"')
 	for escaped := false; ; {
 		c, err := o.r.ReadByte()
 		if err != nil {
-			return text, false
+			return text, false, true
 		}
 		if len(text) <= o.limit {
 			text = append(text, c)
 		}
-		if c == '"' && !escaped {
-			return text, len(text) <= o.limit
+		if w.next(c, escaped); c == '"' && !escaped {
+			return text, len(text) <= o.limit, w.suspect
 		}
 		escaped = c == '\\' && !escaped
+	}
+}
+
+// A wordWatch looks through a JSON string for a word with which SQL, or stored SQL, could begin or end a transaction.
+type wordWatch struct {
+	word    [len("savepoint") + 1]byte
+	length  int
+	hex     int  // digits of a \u escape that are still to come
+	wide    bool // those so far show that it is no letter of ASCII
+	suspect bool
+}
+
+func (w *wordWatch) next(c byte, escaped bool) {
+	switch lower := c | ' '; {
+	case w.hex > 0:
+		w.hex--
+		w.suspect = w.suspect || w.hex == 1 && !w.wide && '4' <= c && c <= '7'
+		w.wide = w.wide || c != '0'
+	case escaped && c == 'u':
+		w.hex, w.wide = 4, false
+	case escaped:
+	case c == '_':
+		w.add(c)
+	case 'a' <= lower && lower <= 'z':
+		w.add(lower)
+	default:
+		switch string(w.word[:w.length]) {
+		case "begin", "commit", "end", "rollback", "savepoint", "release", "sql_id":
+			w.suspect = true
+		}
+		w.length = 0
+	}
+}
+
+func (w *wordWatch) add(c byte) {
+	if w.length < len(w.word) {
+		w.word[w.length] = c
+		w.length++
 	}
 }

@@ -21,25 +21,30 @@ func TestAnOutlineKeepsTheBatonAndWhatMayEndATransaction(t *testing.T) {
 			call(execute(`"sql":"a b","args":[],"want_rows":true`), commit), true},
 		{"null arguments", call(execute(`"named_args":null,"sql":"args"`), commit),
 			call(execute(`"named_args":null,"sql":"args"`), commit), true},
-		{"a long text", call(execute(`"sql":"` + long + `"`)), call(execute(`"sql":` + anySQL)), true},
+		{"a long text", call(execute(`"sql":"` + long + `\nEnd"`)), call(execute(`"sql":` + anySQL)), true},
 		{"a long write", call(execute(`"sql":"\n insert ` + long + `"`)), call(execute(`"sql":"\n insert"`)), true},
-		{"a long script", call(`{"sql":"INSERT ` + long + `"}`), call(`{"sql":` + anySQL + `}`), true},
-		{"many requests", call(many), `{"baton":"b"` + anyCall, true},
-		{"the baton last", `{"requests":[` + many + `],"baton":"b"}`, `{"baton":"b"` + anyCall, true},
-		{"cut short", call(commit)[:40], `{"baton":"b"` + anyCall, true},
+		{"a long script", call(`{"sql":"INSERT ` + long + `"}`), call(`{"sql":` + plainSQL + `}`), true},
+		{"one with like words", call(`{"sql":"` + long + ` end_date, spend, committed \u003c \u4e00"}`), call(`{"sql":` + plainSQL + `}`), true},
+		{"one that commits", call(`{"sql":"` + long + `\u003bCommit"}`), call(`{"sql":` + anySQL + `}`), true},
+		{"one that may", call(`{"sql":"` + long + `;COM\u004dIT"}`), call(`{"sql":` + anySQL + `}`), true},
+		{"many and a commit", call(many, commit), `{"baton":"b"` + anyCall(anySQL), true},
+		{"many and a stored one", call(many, execute(`"sql_id":1`)), `{"baton":"b"` + anyCall(anySQL), true},
+		{"many requests", call(many), `{"baton":"b"` + anyCall(plainSQL), true},
+		{"the baton last", `{"requests":[` + many + `],"baton":"b"}`, `{"baton":"b"` + anyCall(plainSQL), true},
+		{"cut short", call(commit)[:40], `{"baton":"b"` + anyCall(anySQL), true},
 		{"a long baton", `{"baton":"` + long + `","requests":[]}`, "", true},
 		{"a null baton", `{"baton":null,"requests":[{"baton":"b"}]}`, "", false},
 		{"no baton", `{"requests":[{"baton":"b"}],"x":"baton"}`, "", false},
 		{"a text is copied for one colon only", `{"baton"::"b"}`, "", false},
 		{"nothing", "", "", false},
 	} {
-		got, continues := Outline(strings.NewReader(c.body), limit)
+		got, _, continues := Outline(strings.NewReader(c.body), limit)
 		if string(got) != c.want || continues != c.continues {
 			t.Errorf("%s: got %.200s, %v", c.name, got, continues)
 		}
 	}
 	var p Pipeline
-	if body := []byte(`{"baton":"b"` + anyCall); p.Decode(body) != nil || p.DecodeCursor(body) != nil {
+	if body := []byte(`{"baton":"b"` + anyCall(anySQL)); p.Decode(body) != nil || p.DecodeCursor(body) != nil {
 		t.Error("the call that stands for any is malformed")
 	}
 }

@@ -38,6 +38,9 @@ func Memory() int64 {
 // Account is the process's one account of that memory.
 var Account = memory.NewAccount(Memory())
 
+// Relayed is what that has lent for large calls and replies between nodes, by their databases' groups.
+var Relayed = memory.NewLoans[uint64](Account)
+
 // Descriptors returns how many files the process may have open.
 func Descriptors() int {
 	var files syscall.Rlimit

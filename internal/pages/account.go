@@ -278,6 +278,16 @@ func (h *Head) Unreserve() {
 	}
 }
 
+// Spare gives some of that back. The write keeps a byte, and with it its place.
+func (h *Head) Spare(bytes int64) {
+	a, c := &h.store.pool.account, &h.claim
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c.reserved > 0 {
+		a.change(c, &c.reserved, -min(bytes, c.reserved-1))
+	}
+}
+
 // Pause reports that the write goes on only with its client's next call.
 func (h *Head) Pause() {
 	if a := &h.store.pool.account; h.reserves {

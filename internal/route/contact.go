@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/logging"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
@@ -274,6 +275,7 @@ func (r *Router) sweepBy(now, due time.Duration) {
 
 // sweep does all that is due to the passing of time. It runs only while calls are in flight.
 func (r *Router) sweep() {
+	defer logging.ExitOnPanic()
 	r.mu.Lock()
 	defer r.unlock()
 	now := r.now()

@@ -6,11 +6,14 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/logging"
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
 // receive may run on the engine's loop, and so must never wait for it.
 func (r *Router) receive(from string, msg []byte) {
+	defer logging.ExitOnPanic()
 	d := newDecoder(msg)
 	switch kind := d.kind(); kind {
 	case kindCall:
@@ -43,13 +46,17 @@ func (r *Router) serve(from string, m callMessage) {
 	r.mu.Lock()
 	p, id, group, body := r.contact(from), m.id, m.call.Group, m.call.Body
 	p.serving[id], m.call.Origin = struct{}{}, database.Origin{Node: from, Attempt: id}
+	loan, lent := borrowFor(&m.call)
 	done := func(reply database.Reply) {
+		if loan > 0 {
+			machine.Relayed.Repay(group, loan)
+		}
 		r.answer(p, id, group, reply, len(body) > maxSmall)
 		buffers.Free(body)
 		buffers.Free(reply.Body)
 	}
 	closed := r.draining || r.closed
-	if !closed && m.onward != "" {
+	if !closed && lent && m.onward != "" {
 		c := r.newCall("", &m.call, done)
 		c.relayed, c.target = true, m.onward
 		r.passOn(c)
@@ -59,9 +66,27 @@ func (r *Router) serve(from string, m callMessage) {
 	switch {
 	case closed:
 		done(database.Reply{Status: database.NotLeader, Leader: m.onward})
+	case !lent:
+		done(database.Reply{Status: database.NotApplied, Message: "too many large calls are in flight between the nodes; retry shortly"})
 	case m.onward == "":
 		r.databases.Submit(m.call, done)
 	}
+}
+
+// freeBody is the largest that needs no loan, as at the node that has the client.
+const freeBody = 16 << 10
+
+// borrowFor charges the body of another node's call to this one. An inquiry is never refused, since only it can end a doubt.
+func borrowFor(c *database.Call) (loan int64, lent bool) {
+	switch loan = int64(len(c.Body)); {
+	case loan <= freeBody || c.System:
+		return 0, true
+	case c.Stage == database.Inquiring:
+		machine.Relayed.Book(c.Group, loan)
+	case !machine.Relayed.Borrow(c.Group, loan):
+		return 0, false
+	}
+	return loan, true
 }
 
 // passOn never waits or retries: that is for the node at which the call arrived.

@@ -56,7 +56,7 @@ int fl_init(void) {
 }
 
 static int out_of_patience(fl_conn *c) {
-	if (!c->impatient || c->wrote) return 0;
+	if (!c->impatient || c->wrote || c->committing) return 0;
 	int64_t now = fl_nanos(CLOCK_MONOTONIC);
 	if (!c->patient_since) c->patient_since = now;
 	int64_t elapsed = now - c->patient_since;

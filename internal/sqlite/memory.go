@@ -47,6 +47,8 @@ type Account interface {
 	Reserve(bytes int64) (first bool, err error)
 	// Unreserve gives all of that back.
 	Unreserve()
+	// Spare gives some of it back, and the write goes on.
+	Spare(bytes int64)
 }
 
 // reserveStep is what a write may take without asking its Account, and how much it asks for at a time.
@@ -74,11 +76,17 @@ func goReserve(conn C.uintptr_t, used C.int64_t) (granted C.int) {
 	return 1
 }
 
-// Unreserve ends the Account's charge, unless a transaction still writes.
+// Unreserve ends the Account's charge, or if a transaction still writes, lowers it to what that has kept.
 func (c *Conn) Unreserve() {
-	if c.account != nil && !c.Writing() {
+	if c.account == nil {
+		return
+	}
+	if !c.Writing() {
 		c.c.memory_allowed, c.first, c.reserved = c.c.memory_used+reserveStep, false, false
 		c.account.Unreserve()
+	} else if spare := c.c.memory_allowed - c.c.memory_used - reserveStep; c.reserved && spare > reserveStep {
+		c.c.memory_allowed -= spare
+		c.account.Spare(int64(spare))
 	}
 }
 

@@ -1,6 +1,10 @@
 package transport
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/machine"
+)
 
 // The messages on Bulk have owners, who take turns. So each is cut into parts, and it is those that
 // the channel's stream carries:
@@ -9,13 +13,16 @@ import "slices"
 const (
 	partHeader = 12
 	maxPart    = 32 << 10
+	// A message of up to maxSpared is taken however short the node is of memory.
+	maxSpared = 256 << 10
 
 	// nobody owns what [Transport.Send] puts on Bulk.
 	nobody = 0
 )
 
 // bulkQueue holds the messages for one peer's Bulk channel. Those of one owner leave in order, and
-// one of nobody's leaves after all that were queued before it.
+// one of nobody's leaves after all that were queued before it. They are booked to the node's account, which
+// then refuses further calls before they run: here, a refusal would lose a reply.
 type bulkQueue struct {
 	// lanes are the owners that have messages, in the order of their turns.
 	lanes []*lane
@@ -65,6 +72,7 @@ func (q *bulkQueue) add(owner uint64, parts [][]byte, size, limit int) bool {
 		q.lanes = append(q.lanes, own)
 	}
 	q.added++
+	machine.Relayed.Book(owner, int64(cost(size)))
 	own.messages = append(own.messages, bulkMessage{q.added, slices.Concat(parts...)})
 	own.bytes, q.bytes = own.bytes+cost(size), q.bytes+cost(size)
 	return true
@@ -73,11 +81,19 @@ func (q *bulkQueue) add(owner uint64, parts [][]byte, size, limit int) bool {
 func (q *bulkQueue) remove(l *lane, at int) {
 	freed := cost(len(l.messages[at].data))
 	l.bytes, q.bytes = l.bytes-freed, q.bytes-freed
+	machine.Relayed.Repay(l.owner, int64(freed))
 	if l.messages[at] = (bulkMessage{}); at == 0 {
 		l.messages = l.messages[1:]
 	} else {
 		l.messages = l.messages[:at]
 	}
+}
+
+func (q *bulkQueue) clear() {
+	for _, l := range q.lanes {
+		machine.Relayed.Repay(l.owner, int64(l.bytes))
+	}
+	*q = bulkQueue{}
 }
 
 // appendParts cuts parts until the stream has about as much as a frame takes.
@@ -104,7 +120,8 @@ func (q *bulkQueue) appendParts(stream []byte) []byte {
 	return stream
 }
 
-// A joiner puts parts together. It takes memory as their bytes arrive, and no more than limit.
+// A joiner puts parts together. It takes memory as their bytes arrive, and no more than limit. Any number of
+// peers may send at once, so it drops an owner's message if the node is out of memory.
 type joiner struct {
 	partial  map[uint64]partialMessage
 	promised int
@@ -112,8 +129,8 @@ type joiner struct {
 }
 
 type partialMessage struct {
-	data []byte
-	size int
+	data          []byte // nil if it is dropped
+	size, arrived int
 }
 
 func (j *joiner) feed(part []byte, deliver func(msg []byte)) error {
@@ -129,19 +146,41 @@ func (j *joiner) feed(part []byte, deliver func(msg []byte)) error {
 	if !begun {
 		m.size, j.promised = size, j.promised+size
 	}
-	need := len(m.data) + len(data)
+	need := m.arrived + len(data)
 	if size != m.size || size > MaxMessage || size <= maxPart || need > size || j.promised > j.limit {
 		return errMalformed
 	}
-	if need > cap(m.data) {
-		m.data = append(make([]byte, 0, min(4*need, size)), m.data...)
+	if need > cap(m.data) && len(m.data) == m.arrived {
+		m.grow(owner, min(4*need, size))
 	}
-	if m.data = append(m.data, data...); need < size {
+	if m.arrived = need; m.data != nil {
+		m.data = append(m.data, data...)
+	}
+	if need < size {
 		j.partial[owner] = m
 		return nil
 	}
 	delete(j.partial, owner)
 	j.promised -= size
-	deliver(m.data)
+	if machine.Relayed.Repay(owner, int64(cap(m.data))); m.data != nil {
+		deliver(m.data)
+	}
 	return nil
+}
+
+func (m *partialMessage) grow(owner uint64, size int) {
+	machine.Relayed.Repay(owner, int64(cap(m.data)))
+	if owner != nobody && m.size > maxSpared && machine.Account.Exhausted() {
+		m.data = nil
+		return
+	}
+	machine.Relayed.Book(owner, int64(size))
+	m.data = append(make([]byte, 0, size), m.data...)
+}
+
+func (j *joiner) clear() {
+	for owner, m := range j.partial {
+		machine.Relayed.Repay(owner, int64(cap(m.data)))
+	}
+	clear(j.partial)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/machine"
 )
 
 // queuedBeforeALink lets nothing leave until all is queued.
@@ -86,5 +88,39 @@ func TestPartsJoinUpWithinTheQueuesLimit(t *testing.T) {
 	}
 	if len(q.lanes)+len(j.partial)+j.promised != 0 {
 		t.Errorf("%d lanes and %d messages are left", len(q.lanes), len(j.partial))
+	}
+}
+
+func TestLargeMessagesAreInTheNodesAccount(t *testing.T) {
+	const owner, size = 77, 4 << 20
+	for _, room := range []bool{true, false} {
+		var q bulkQueue
+		var stream assembler
+		j := joiner{partial: map[uint64]partialMessage{}, limit: 4 * size}
+		for range 2 {
+			q.add(owner, [][]byte{make([]byte, size)}, size, j.limit)
+		}
+		if held := machine.Relayed.Held(owner); held < 2*size {
+			t.Errorf("what is queued counts for %d bytes", held)
+		}
+		if !room {
+			machine.Account.Book(machine.Memory())
+			defer machine.Account.Repay(machine.Memory())
+		}
+		delivered := 0
+		for len(q.lanes[0].messages) == 2 || q.lanes[0].cut < size/2 {
+			stream.feed(q.appendParts(nil), func(part []byte) {
+				if err := j.feed(part, func(msg []byte) { delivered += len(msg) }); err != nil {
+					t.Fatal(err)
+				}
+			})
+		}
+		q.clear()
+		if held := machine.Relayed.Held(owner); room != (delivered == size) || room != (held >= size/2) {
+			t.Errorf("with room %v, %d bytes were delivered, and half a message counts for %d", room, delivered, held)
+		}
+		if j.clear(); machine.Relayed.Held(owner) != 0 {
+			t.Errorf("%d bytes stay lent", machine.Relayed.Held(owner))
+		}
 	}
 }

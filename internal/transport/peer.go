@@ -88,7 +88,8 @@ func (p *peer) add(ch Channel, owner uint64, parts [][]byte, size int) bool {
 func (p *peer) anyUnsent() bool { return p.unsent != [channelCount]int{} || p.bulk.bytes > 0 }
 
 func (p *peer) dropUnsent() {
-	p.queue, p.unsent, p.bulk = [channelCount][]byte{}, [channelCount]int{}, bulkQueue{}
+	p.queue, p.unsent = [channelCount][]byte{}, [channelCount]int{}
+	p.bulk.clear()
 }
 
 // revive acts on a sign that a peer which was down can be reached again: messages are taken, and

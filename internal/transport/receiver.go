@@ -233,6 +233,7 @@ func (r *receiver) run() {
 
 	err := r.receive()
 	r.socket.Close()
+	r.bulk.clear()
 	if err != nil {
 		t.broke(r.from, err)
 	}

@@ -224,7 +224,7 @@ func (t *Transport) Send(node string, ch Channel, parts ...[]byte) bool {
 
 // SendFor is Send on Bulk, for one of many owners who take turns and share the queue. The message may
 // overtake any but its owner's. While an earlier one of those still waits, it may be dropped without a
-// break, to make room for an owner with less.
+// break, to make room for an owner with less. So may a large one, by a node that is out of memory.
 func (t *Transport) SendFor(node string, owner uint64, parts ...[]byte) bool {
 	return t.send(node, Bulk, owner, parts)
 }

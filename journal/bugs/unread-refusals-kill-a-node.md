@@ -16,4 +16,4 @@ has been read. The same load then peaked at 545 MiB.
 **Test.** `admission.TestUnreadRefusalsStayWithinTheBudget`.
 
 **Cost.** While a database's budget or the node's is full, a refused call of over about 100 requests gets fewer results than it has requests. A client
-may report that as a protocol error. [Sockets are spared that](brief-refusal-ends-a-stream.md).
+may report that as a protocol error. [Sockets are spared that](brief-refusal-ends-a-stream.md), and [now all are](call-that-never-ran-is-not-told-so.md).

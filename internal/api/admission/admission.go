@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -80,7 +81,7 @@ type Controller struct {
 // New makes a Controller.
 func New(o Options) *Controller {
 	limit := cmp.Or(o.Budget, DefaultBudget)
-	node := &loans{node: o.Memory, held: map[string]int64{}}
+	node := memory.NewLoans[string](o.Memory)
 	g := &Controller{
 		fetch: o.Fetch, router: o.Router,
 		cluster:  o.Cluster,
@@ -107,8 +108,9 @@ type Exchange struct {
 	Body  []byte
 	From  fmt.Stringer // the client's address; nil if the node calls on its own
 
-	start time.Time
-	act   *Act // if it is audited
+	start    time.Time
+	act      *Act // if it is audited
+	outlined int  // how many requests Body stands for, if it is an outline
 }
 
 // Response is the answer to an Exchange.
@@ -117,9 +119,19 @@ type Response struct {
 	Body    []byte   // a Hrana response, to be sent with status 200
 	Leader  string   // the HTTP address of the node that answered, or ""
 	Hold    Hold     // to be released once Body is written
-	// Brief says that there was no room for a Hold. Body may still have the call's baton, of any size, so
+	// Omitted is what Body lacks if there was no room for a Hold. Body may still have the call's baton, of any size, so
 	// the hold on the call must last instead.
-	Brief bool
+	Omitted *hrana.Omitted
+}
+
+// Whole returns Body with all that it lacks. No Hold covers that, so it must not wait for a client.
+func (r Response) Whole() []byte {
+	if r.Omitted == nil {
+		return r.Body
+	}
+	restored, _ := r.Omitted.Restore(r.Body)
+	whole, _ := io.ReadAll(restored) // from memory
+	return whole
 }
 
 // Submit starts the call and does not block. done is called once, on any goroutine, and must not
@@ -212,9 +224,12 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 // reader like any result.
 func (g *Controller) fail(r *Response, x *Exchange, code, message string) {
 	var ok bool
-	r.Body = database.Failure(g.call(x), code, message)
-	if r.Hold, ok = g.results.take(x.Grant.Database, int64(len(r.Body)), 0); !ok {
-		r.Body, r.Brief = database.BriefFailure(g.call(x), code, message), true
+	if x.outlined == 0 {
+		r.Body = database.Failure(g.call(x), code, message)
+		r.Hold, ok = g.results.take(x.Grant.Database, int64(len(r.Body)), 0)
+	}
+	if !ok {
+		r.Body, r.Omitted = database.BriefFailure(g.call(x), x.outlined, code, message)
 	}
 }
 

@@ -84,7 +84,7 @@ func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Probl
 // startOf returns as much of a body as needs no Hold.
 func startOf(body []byte) []byte { return bytes.Clone(body[:min(len(body), Small)]) }
 
-var scratch = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+var scratch = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, Small+1+bytes.MinRead)) }}
 
 // readSmall is io.ReadAll with one allocation of the right size.
 func readSmall(r io.Reader) ([]byte, error) {
@@ -113,7 +113,7 @@ func (g *Controller) reserve(grant Grant, size int64) (Hold, *Problem) {
 // is refused like any other, since clients may leave their transaction after an HTTP error, and
 // since an earlier attempt may have committed it.
 func (g *Controller) Refuse(x *Exchange, body io.Reader) Response {
-	outline, continues := hrana.Outline(io.LimitReader(body, g.maxBody), Small)
+	outline, requests, continues := hrana.Outline(io.LimitReader(body, g.maxBody), Small)
 	switch {
 	case !continues:
 		return Response{Problem: noRoom()}
@@ -121,7 +121,7 @@ func (g *Controller) Refuse(x *Exchange, body io.Reader) Response {
 		return Response{Problem: OutcomeUnknown.Because(
 			"cannot tell now whether the transaction has committed; ask again: %s", crowded)}
 	}
-	x.Body, x.start = outline, time.Now()
+	x.Body, x.outlined, x.start = outline, requests, time.Now()
 	return g.Answer(x, database.Reply{Status: database.NotApplied, Message: crowded})
 }
 
@@ -152,7 +152,8 @@ func TransferTime(size int64) time.Duration {
 
 // BatonAfterRefusal returns the baton to go on with after a call that has got a Problem.
 func (g *Controller) BatonAfterRefusal(x *Exchange) []byte {
-	return hrana.BatonOf(database.BriefFailure(g.call(x), hrana.CodeNotApplied, ""), false)
+	refusal, _ := database.BriefFailure(g.call(x), 0, hrana.CodeNotApplied, "")
+	return hrana.BatonOf(refusal, false)
 }
 
 // Bar refuses a call that begins a transaction which its client cannot have.

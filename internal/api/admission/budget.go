@@ -18,8 +18,9 @@ const nodePoll = 100 * time.Millisecond
 // holds, so those that hold most are refused first, and a few cannot use it up.
 type budget struct {
 	limit int64
-	share int64  // of one database, unless it has a single hold
-	loans *loans // nil for a socket's allowance, which is neither lent nor shared
+	share int64 // of one database, unless it has a single hold
+	// loans are those of all budgets, by database. A socket's allowance has none, and is not shared.
+	loans *memory.Loans[string]
 
 	mu    sync.Mutex
 	total int64            // <= limit; the sum of held
@@ -27,46 +28,8 @@ type budget struct {
 	freed chan struct{}    // closed by the next release; nil if nobody waits
 }
 
-func newBudget(limit, share int64, from *loans) budget {
+func newBudget(limit, share int64, from *memory.Loans[string]) budget {
 	return budget{limit: limit, share: share, loans: from, held: map[string]int64{}}
-}
-
-// loans make each database one borrower of the node's account, whatever budgets it draws on.
-type loans struct {
-	node *memory.Account
-
-	mu   sync.Mutex
-	held map[string]int64 // no zeros
-}
-
-// borrow takes size, if spare more could be had too.
-func (l *loans) borrow(database string, size, spare int64) bool {
-	if l == nil {
-		return true
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.node.Borrow(l.held[database], size+spare) {
-		return false
-	}
-	l.node.Repay(spare)
-	l.held[database] += size
-	return true
-}
-
-func (l *loans) repay(database string, size int64) {
-	if l != nil {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.node.Repay(size)
-		deduct(l.held, database, size)
-	}
-}
-
-func deduct(held map[string]int64, database string, size int64) {
-	if held[database] -= size; held[database] == 0 {
-		delete(held, database)
-	}
 }
 
 // Hold is a part of a budget. The zero value holds nothing.
@@ -118,7 +81,7 @@ func (b *budget) try(database string, size, spare int64) <-chan struct{} {
 		spare = 0
 	}
 	if b.fits(held, size+spare) {
-		if !b.loans.borrow(database, size, spare) {
+		if !b.borrow(database, size, spare) {
 			later := make(chan struct{})
 			time.AfterFunc(nodePoll, func() { close(later) })
 			return later
@@ -140,6 +103,17 @@ func (b *budget) fits(held, more int64) bool {
 	return left >= held+more && (held == 0 || held+more <= b.share)
 }
 
+func (b *budget) borrow(database string, size, spare int64) bool {
+	if b.loans == nil {
+		return true
+	}
+	lent := b.loans.Borrow(database, size+spare)
+	if lent {
+		b.loans.Repay(database, spare)
+	}
+	return lent
+}
+
 func (b *budget) used() float64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -158,8 +132,12 @@ func (h *Hold) Shrink(size int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.total -= h.size - size
-	b.loans.repay(h.database, h.size-size)
-	deduct(b.held, h.database, h.size-size)
+	if b.loans != nil {
+		b.loans.Repay(h.database, h.size-size)
+	}
+	if b.held[h.database] -= h.size - size; b.held[h.database] == 0 {
+		delete(b.held, h.database)
+	}
 	h.size = size
 	if b.freed != nil {
 		close(b.freed)

@@ -105,8 +105,8 @@ func TestUnreadRefusalsStayWithinTheBudget(t *testing.T) {
 		for range 100 {
 			r := g.Answer(x, database.Reply{Status: status})
 			unread, held = append(unread, r), held+len(r.Body)
-			response, err := hrana.ParseResponse(r.Body)
-			if err != nil || response.Answers[0].Err.Code != code || len(unread) == 1 && len(response.Answers) != 1000 {
+			response, err := hrana.ParseResponse(r.Whole())
+			if err != nil || response.Answers[0].Err.Code != code || len(response.Answers) != 1000 {
 				t.Fatalf("%v: %.200s", err, r.Body)
 			}
 		}

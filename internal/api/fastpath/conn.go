@@ -5,6 +5,7 @@ package fastpath
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -65,6 +66,7 @@ type conn struct {
 	done     func(database.Reply)
 	reply    database.Reply // written by done, before it posts
 	unsent   []byte         // of the response's body
+	unmade   io.Reader      // what follows that, if the response has omitted some results
 	hold     admission.Hold
 }
 
@@ -184,14 +186,19 @@ func (c *conn) respond(l *loop, r admission.Response) error {
 	if r.Problem != nil {
 		status, body = r.Problem.Status, r.Problem.JSON()
 	}
+	size := len(body)
+	if r.Omitted.Any() {
+		c.unmade, size = r.Omitted.Restore(body)
+		body = nil
+	}
 	c.last = c.standing.awaitClient(l.now) || c.last || l.fastPath.o.Draining.Load()
 	c.state, c.hold = writing, r.Hold
-	c.deadline = l.now.Add(admission.TransferTime(int64(len(body))))
+	c.deadline = l.now.Add(admission.TransferTime(int64(size)))
 
 	b := strconv.AppendInt(append(l.out[:0], "HTTP/1.1 "...), int64(status), 10)
 	b = append(append(b, ' '), http.StatusText(status)...)
 	b = append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...)
-	b = strconv.AppendInt(b, int64(len(body)), 10)
+	b = strconv.AppendInt(b, int64(size), 10)
 	b = append(append(b, "\r\nDate: "...), l.date...)
 	if r.Leader != "" {
 		b = append(append(b, "\r\nFlotilla-Leader: "...), r.Leader...)
@@ -215,6 +222,9 @@ func (c *conn) write(l *loop) error {
 	if err := c.socket.Flush(); err != nil || !c.socket.Flushed() {
 		return err
 	}
+	if len(c.unsent) == 0 && c.unmade != nil {
+		c.unsent, _ = io.ReadAll(io.LimitReader(c.unmade, admission.Small)) // from memory
+	}
 	if len(c.unsent) > 0 {
 		n := min(len(c.unsent), writeChunk)
 		if _, err := c.stream.Write(c.unsent[:n]); err != nil {
@@ -228,6 +238,6 @@ func (c *conn) write(l *loop) error {
 		return errDone
 	}
 	c.hold.Release()
-	c.state, c.unsent, c.deadline = idle, nil, l.now.Add(l.fastPath.o.IdleTimeout)
+	c.state, c.unsent, c.unmade, c.deadline = idle, nil, nil, l.now.Add(l.fastPath.o.IdleTimeout)
 	return nil
 }

@@ -73,7 +73,7 @@ func ClosedByClient(conn net.Conn) bool {
 }
 
 // SetTurn says whose request a connection of a [Listener] has, and whether it is the node's turn or the client's.
-// It reports whether the connection should be closed after its response, since that owner has most of them.
+// It reports whether the connection should be closed after its response, since that owner has too many.
 func SetTurn(conn net.Conn, owner string, nodes bool) (givesWay bool) {
 	c, ok := conn.(interface{ setTurn(string, bool) bool })
 	return ok && c.setTurn(owner, nodes)

@@ -3,6 +3,8 @@
 package fastpath
 
 import (
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,9 +12,12 @@ import (
 )
 
 // A connection belongs to the database, or the administrative token, of its latest request. While the node's
-// connections are used up, an owner that has more than half of them gives way: each of them is closed after its next
+// connections are used up, an owner that has more than its share of them gives way: each is closed after its next
 // response, or once it has kept the node waiting for stallGrace. No call that is running loses its answer.
-const stallGrace = time.Second
+const (
+	stallGrace = time.Second
+	shares     = 16
+)
 
 // tenure is a standing's part in that.
 type tenure struct {
@@ -34,31 +39,28 @@ func (t *tenure) serve(owner string) {
 // awaitClient reports whether the connection should be closed after its response.
 func (st *standing) awaitClient(now time.Time) (givesWay bool) {
 	st.clientsTurn.Store(sinceStart(now))
-	hog := st.all.hog.Load()
-	return hog != 0 && hog == st.owner.Load() && sinceStart(now) < st.all.hogUntil.Load()
+	return sinceStart(now) < st.all.hogUntil.Load() && slices.Contains(*st.all.hogs.Load(), st.owner.Load())
 }
 
-// evictHog frees the connections that their owner must give up at once. s.mu is held.
+// evictHog frees the connections that their owners must give up at once, up to half of each one's. s.mu is held.
 func (s *strangers) evictHog() {
 	now := sinceStart(time.Now())
 	if now < s.hogUntil.Load()-int64(stallGrace/2) { // a census takes a while
 		return
 	}
-	held, hog := map[uint64]int{}, uint64(0)
+	held := map[uint64]int{}
 	for st := range s.open {
-		owner := st.owner.Load()
-		if held[owner]++; 2*held[owner] > len(s.open) {
-			hog = owner
-		}
+		held[st.owner.Load()]++
 	}
-	s.hog.Store(hog)
+	maps.DeleteFunc(held, func(owner uint64, n int) bool { return owner == 0 || n <= max(len(s.open)/shares, 1) })
+	s.hogs.Store(new(slices.Collect(maps.Keys(held))))
 	s.hogUntil.Store(now + int64(stallGrace))
 	for st := range s.open {
-		if since := st.clientsTurn.Load(); hog != 0 && st.owner.Load() == hog && since != 0 && now-since > int64(stallGrace) &&
-			st.evict != nil && st.place == nil && 2*held[hog] > len(s.open) {
+		if owner, since := st.owner.Load(), st.clientsTurn.Load(); held[owner] > 1 && since != 0 && now-since > int64(stallGrace) &&
+			st.evict != nil && st.place == nil {
 			st.evict()
 			st.evict = nil
-			held[hog]--
+			held[owner] -= 2
 		}
 	}
 }

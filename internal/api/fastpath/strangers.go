@@ -47,9 +47,9 @@ type strangers struct {
 	evictedAt time.Time
 
 	// These are for shares.go.
-	open     map[*standing]bool // all connections, strangers or not
-	hog      atomic.Uint64      // the owner that gives way,
-	hogUntil atomic.Int64       // and for how long
+	open     map[*standing]bool       // all connections, strangers or not
+	hogs     atomic.Pointer[[]uint64] // the owners that give way,
+	hogUntil atomic.Int64             // and for how long
 }
 
 // standing is a connection's place among the strangers, or that it has none.

@@ -12,11 +12,13 @@ import (
 // pongPatience bounds how long a stream waits to learn what its client has sent.
 const pongPatience = time.Second
 
+const batchStart = `{"type":"batch"`
+
 // closesAfter reports whether the client has closed the stream behind these jobs, whose call has that body. execute()
 // and executeMultiple() do so in a message of its own. Where it matters, a ping shows whether that is on its way.
 // A batch is spared the round trip, since that is how transaction() begins.
 func (s *stream) closesAfter(jobs []*job, body []byte) bool {
-	if s.baton == nil && s.peek() == nil && !bytes.HasPrefix(jobs[0].Request, []byte(`{"type":"batch"`)) &&
+	if s.baton == nil && s.peek() == nil && !bytes.HasPrefix(jobs[0].Request, []byte(batchStart)) &&
 		(&database.Call{Kind: database.Socket, Body: body}).Intent().Lingers() {
 		s.conn.roundTrip()
 	}

@@ -43,8 +43,8 @@ type conn struct {
 	from     *netip.AddrPort
 	account  *admission.Account
 
-	slots chan struct{} // one for each request in flight
-	out   chan outgoing // never full, since each message has a slot
+	slots chan struct{}  // one for each request in flight
+	out   chan *outgoing // never full, since each message has a slot
 
 	runners      sync.WaitGroup
 	transactions atomic.Int32 // streams that may be inside one
@@ -67,7 +67,7 @@ func newConn(s *Server, ws *websocket.Conn, database string, client Client, from
 		server: s, ws: ws, client: client, database: database, from: &from,
 		account: s.controller.NewAccount(),
 		slots:   make(chan struct{}, maxInFlight),
-		out:     make(chan outgoing, maxInFlight),
+		out:     make(chan *outgoing, maxInFlight),
 	}
 }
 
@@ -229,7 +229,7 @@ func ending(p *admission.Problem) error {
 
 // send queues the answer to a message that has a slot. It never blocks.
 func (c *conn) send(message []byte, holds ...admission.Hold) {
-	c.out <- outgoing{message: message, holds: holds}
+	c.out <- &outgoing{message: message, holds: holds}
 }
 
 func (c *conn) write(k *cork) {

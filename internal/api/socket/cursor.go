@@ -90,7 +90,7 @@ func (c *cursor) fetchLarge(j *job, start, piece []byte, after string) {
 	rest, w := io.Pipe()
 	defer w.CloseWithError(io.ErrUnexpectedEOF)
 	message := hrana.RawAnswer{Response: start}.Message(j.RequestID)
-	c.stream.conn.out <- outgoing{message: message[:len(message)-len("}")], holds: []admission.Hold{j.room}, rest: rest}
+	c.stream.conn.out <- &outgoing{message: message[:len(message)-len("}")], holds: []admission.Hold{j.room}, rest: rest}
 	j.answered = true
 	_, err := w.Write(piece)
 	for err == nil && c.entries.WithinLine() {

@@ -37,7 +37,7 @@ func TestACursorTakesAboutWhatItsReplyIsCountedFor(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	socket := &conn{server: &Server{controller: admission.New(admission.Options{})}, out: make(chan outgoing, 1)}
+	socket := &conn{server: &Server{controller: admission.New(admission.Options{})}, out: make(chan *outgoing, 1)}
 	c := cursor{stream: &stream{conn: socket}}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

@@ -38,6 +38,7 @@ var subprotocols = []string{"hrana3", "hrana2", hrana1}
 // Options configure a Server.
 type Options struct {
 	Share        int           // how many sockets one database may have
+	Total        int           // and all of them. Each must leave as many as it has
 	PingInterval time.Duration // 0 means defaultPingInterval
 	Registerer   prometheus.Registerer
 	Logger       *slog.Logger
@@ -63,6 +64,7 @@ type Server struct {
 	mu    sync.Mutex // orders conns.Add before drain, and so before conns.Wait
 	conns sync.WaitGroup
 	seats map[string]int // the sockets of each database that have said hello; no zeros
+	taken int            // their sum
 }
 
 // NewServer makes a Server whose calls pass through g.
@@ -134,8 +136,9 @@ func (s *Server) admit() bool {
 func (s *Server) seat(c *conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !c.seated && s.seats[c.database] < s.o.Share {
+	if !c.seated && s.seats[c.database] < min(s.o.Share, s.o.Total-s.taken) {
 		c.seated = true
+		s.taken++
 		s.seats[c.database]++
 	}
 	return c.seated
@@ -146,6 +149,7 @@ func (s *Server) unseat(c *conn) {
 	defer s.mu.Unlock()
 	if c.seated {
 		c.seated = false
+		s.taken--
 		if s.seats[c.database]--; s.seats[c.database] == 0 {
 			delete(s.seats, c.database)
 		}

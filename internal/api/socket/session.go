@@ -125,7 +125,7 @@ func (s *session) hello(token string) error {
 	case p != nil:
 	case !c.server.seat(c):
 		status, p = websocket.StatusTryAgainLater, admission.NotApplied.Because(
-			"a database can have %d sockets at a node; close some, or use HTTP", c.server.o.Share)
+			"a database can have %d sockets at a node, and fewer at a crowded one; close some, or use HTTP", c.server.o.Share)
 	default:
 		c.client.Trust(true) // the wait for the leader is not the client's fault
 		p = c.server.controller.Confirm(grant)

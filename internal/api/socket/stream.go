@@ -91,7 +91,7 @@ func (s *stream) run() {
 }
 
 func (s *stream) answer(j *job, a hrana.RawAnswer, holds ...admission.Hold) {
-	s.conn.out <- outgoing{message: a.Message(j.RequestID), holds: append(holds, j.room)}
+	s.conn.out <- &outgoing{message: a.Message(j.RequestID), holds: append(holds, j.room)}
 	j.answered = true
 }
 
@@ -170,8 +170,10 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 	all := func(a hrana.RawAnswer) []hrana.RawAnswer {
 		return slices.Repeat([]hrana.RawAnswer{a}, len(jobs))
 	}
+	body, requests := s.pipeline(jobs)
+	// The first is never deferred. Its frame can go, so that the hold on that covers the body.
+	jobs[0].Request, jobs[0].SQL, jobs[0].Token = bytes.Clone(jobs[0].Request[:min(len(jobs[0].Request), len(batchStart))]), nil, nil
 	refuse := func(p *admission.Problem) []hrana.RawAnswer {
-		body, _ := s.pipeline(jobs)
 		s.baton = s.conn.server.controller.BatonAfterRefusal(&admission.Exchange{Kind: database.Socket, Body: body})
 		return all(refusal(p))
 	}
@@ -184,7 +186,6 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 		return all(failure(hrana.CodeNotApplied, "this node is shutting down; connect to another"))
 	}
 	s.grant = jobs[0].grant
-	body, requests := s.pipeline(jobs)
 	if jobs[0].Type == hrana.MsgOpenCursor { // which is alone, since its stream takes no other request
 		body = database.MarkCursor(body)
 	} else if last := s.closesAfter(jobs, body); last && s.beginsInVain(jobs, body) {
@@ -197,10 +198,7 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 		return refuse(response.Problem)
 	}
 	s.reply = response.Hold
-	baton, results, err := split(response.Body, jobs)
-	for response.Brief && len(results) > 0 && len(results) < requests {
-		results = append(results, results[0])
-	}
+	baton, results, err := split(response.Whole(), jobs)
 	if err != nil || len(results) != requests {
 		s.lost = true
 		return all(failure(hrana.CodeOutcomeUnknown, "the leader's answer could not be read"))

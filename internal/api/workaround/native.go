@@ -104,8 +104,9 @@ func failAndStay(baton []byte, code, message string) []byte {
 
 // firstError returns why a batch has left its transaction open.
 func firstError(response []byte) *hrana.Error {
-	if parsed, err := hrana.ParseResponse(response); err == nil && len(parsed.Answers) > 0 {
-		for _, e := range append(parsed.Answers[0].StepErrors, parsed.Answers[0].Err) {
+	if _, answers, err := hrana.SplitResponse(response); err == nil && len(answers) > 0 {
+		batch, _ := answers[0].ParseAroundRows()
+		for _, e := range append(batch.StepErrors, batch.Err) {
 			if e != nil {
 				return e
 			}

@@ -48,3 +48,17 @@ func TestAPatientFileWaitsThroughARelay(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayIsAsPatientAsTheFile(t *testing.T) {
+	p, node, _ := start(t)
+	p.ServeRelay()
+	Download[int]("rows").Handle(p, func(context.Context, int) (io.ReadCloser, int64, error) {
+		return Patient{io.NopCloser(strings.NewReader("row")), 9 * time.Hour}, 3, nil
+	})
+	w := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+	p.Mux.ServeHTTP(w, httptest.NewRequest("POST", prefix+relayMethod,
+		strings.NewReader(`{"Node":"`+node+`","Method":"rows","Request":0}`)))
+	if left := time.Until(w.deadline); left < 8*time.Hour || w.Body.String() != "row" {
+		t.Errorf("it waits for %v, and has passed on %q", left, w.Body)
+	}
+}

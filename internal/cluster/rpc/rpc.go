@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/format"
 )
@@ -35,6 +36,8 @@ const (
 	maxMessage = 16 << 20
 	// requestHeader holds the request of a call whose body is a file.
 	requestHeader = "Flotilla-Request"
+	// patienceHeader holds that of a [Patient] file, so that a relay has the same.
+	patienceHeader = "Flotilla-Patience"
 )
 
 // Peers makes and serves calls.
@@ -161,6 +164,7 @@ func writeFile(w http.ResponseWriter, file io.Reader, size int64) {
 	patience := unread
 	if patient, ok := file.(Patient); ok {
 		patience = patient.For
+		w.Header().Set(patienceHeader, patience.String())
 	}
 	if _, err := io.Copy(answerWriter{w, patience}, file); err != nil && size < 0 {
 		panic(http.ErrAbortHandler)
@@ -199,6 +203,9 @@ func (p *Peers) post(ctx context.Context, node, method string, q any, file *uplo
 	if resp.StatusCode != http.StatusOK {
 		defer body.Close()
 		return nil, 0, p.readError(node, resp)
+	}
+	if patience, err := time.ParseDuration(resp.Header.Get(patienceHeader)); err == nil {
+		return Patient{body, patience}, resp.ContentLength, nil
 	}
 	return body, resp.ContentLength, nil
 }
