@@ -1,12 +1,10 @@
 package database
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // expectFrom is expect for a stock client's call.

@@ -10,6 +10,10 @@ Status: fixed
 
 **Fix.** All three are charged. A row for which there is no room [passes in pieces](../decisions/charging-memory.md) of 64 KiB. The node with 150 such downloads now peaks at 811 MiB.
 
-**Test.** `overload.TestRowsThatAreBeingDownloadedAreInTheAccount` and `admission.TestALongRowIsChargedOrPassesInPieces`.
+The buffers first came from the budget of sockets. A tester of this fix found that busy sockets keep that full, so their database's cursors lost their rows
+(busy-sockets-cost-a-cursor-its-rows). They now have a budget of their own, which nothing else can fill.
+
+**Test.** `overload.TestRowsThatAreBeingDownloadedAreInTheAccount`, `admission.TestALongRowIsChargedOrPassesInPieces` and `TestBusySocketsCostTheirDatabaseNoResultAndNoRows`.
 
 **Cost.** If the node that has the rows is lost amid one that passes in pieces, half a line precedes the `error` entry, or the socket closes.
+A node passes on about 370 spooled cursors at once, and half as many for one database.

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** A body of unknown size reserved 32 MiB once it passed 16 KiB. Bodies and results had one budget, and three shares of it were the whole.
 
 **Fix.** Such a body is [charged as it arrives](../decisions/charging-memory.md). Results have a budget of their own. A database must leave as much of each budget as it holds,
-and is one borrower of the node's account for all of them.
+and is one borrower of the node's account for all but its results.
 
 **Test.** `overload.TestABodyIsChargedAsItArrives`, and in `admission` `TestAFewDatabasesCannotUseTheWholeBudget`, `TestThreeDatabasesLeaveRoomForAFourth` and
 `TestBodiesLeaveRoomForTheirDatabasesResults`. `TestBodiesThatGrowTogetherAllArrive` shows that they do not wait for each other.

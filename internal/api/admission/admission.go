@@ -74,6 +74,7 @@ type Controller struct {
 	bodies    budget // for large ones, until they are answered
 	results   budget // for large ones, until they are read
 	rows      budget // for spooled ones that are read ahead
+	buffers   budget // for reading those
 	sockets   budget // for what sockets hold beyond their allowances
 	confirmed confirmations
 }
@@ -89,14 +90,18 @@ func New(o Options) *Controller {
 		audit:    o.Audit,
 		maxBody:  cmp.Or(o.MaxBody, DefaultMaxBody),
 		bodies:   newBudget(limit, limit/3, node),
-		results:  newBudget(limit, limit/3, node),
-		rows:     newBudget(limit/4, limit/4, node),
-		sockets:  newBudget(limit, limit/3, node),
+		// These two come after a call has run, so what else its database holds must not count against them.
+		results: newBudget(limit, limit/3, memory.NewLoans[string](o.Memory)),
+		buffers: newBudget(limit*2/3, limit/3, node),
+		rows:    newBudget(limit/4, limit/4, node),
+		sockets: newBudget(limit, limit/3, node),
 	}
+	g.buffers.books = true
 	if g.Secure() {
 		g.revocations = o.Cluster.KnownRevocations()
 	}
-	g.metrics = newMetrics(o.Registerer, func() float64 { return g.bodies.used() + g.results.used() + g.rows.used() }, g.sockets.used)
+	held := func() float64 { return g.bodies.used() + g.results.used() + g.rows.used() + g.buffers.used() }
+	g.metrics = newMetrics(o.Registerer, held, g.sockets.used)
 	return g
 }
 

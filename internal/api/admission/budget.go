@@ -19,8 +19,9 @@ const nodePoll = 100 * time.Millisecond
 type budget struct {
 	limit int64
 	share int64 // of one database, unless it has a single hold
-	// loans are those of all budgets, by database. A socket's allowance has none, and is not shared.
+	// loans are by database, and may be those of other budgets too. A socket's allowance has none, and is not shared.
 	loans *memory.Loans[string]
+	books bool // the node's account has no say in them
 
 	mu    sync.Mutex
 	total int64            // <= limit; the sum of held
@@ -105,6 +106,10 @@ func (b *budget) fits(held, more int64) bool {
 
 func (b *budget) borrow(database string, size, spare int64) bool {
 	if b.loans == nil {
+		return true
+	}
+	if b.books {
+		b.loans.Book(database, size)
 		return true
 	}
 	lent := b.loans.Borrow(database, size+spare)

@@ -51,8 +51,7 @@ func (g *Controller) ReadEntries(ctx context.Context, grant Grant, lines []byte)
 	if !hrana.HasSpooled(lines) {
 		return e
 	}
-	// Like a socket's, these buffers are small and last long. Large results must not crowd them out.
-	e.buffers = Hold{budget: &g.sockets, database: grant.Database}
+	e.buffers = Hold{budget: &g.buffers, database: grant.Database}
 	need, wait := int64(spool.ExpandMemory+2*pieceSize+fileMemory), patience
 	for line := range bytes.Lines(lines) {
 		if spooled, ok := hrana.ParseSpooled(line); ok {

@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/memory"
 )
 
 func TestRowsThatAreLostEndTheCursorWithAnError(t *testing.T) {
@@ -62,8 +65,27 @@ func TestALongRowIsChargedOrPassesInPieces(t *testing.T) {
 				t.Fatalf("a piece has %d bytes, and %d more count for %v", len(piece), len(e.ahead), g.rows.used())
 			}
 		}
-		if e.Close(); !strings.HasPrefix(string(got), "head\n"+c.want) || g.rows.used()+g.sockets.used() != 0 {
+		if e.Close(); !strings.HasPrefix(string(got), "head\n"+c.want) || g.rows.used()+g.buffers.used() != 0 {
 			t.Errorf("with room %v, got %d bytes that end in %q, and %v stay held", c.room, len(got), got[max(len(got)-200, 0):], g.rows.used())
 		}
+	}
+}
+
+func TestBusySocketsCostTheirDatabaseNoResultAndNoRows(t *testing.T) {
+	node := memory.NewAccount(3 << 30)
+	node.Measured(3 << 29) // so it lends its least
+	g := New(Options{Memory: node, Cluster: noCluster{},
+		Fetch: func(context.Context, hrana.Spooled) (io.ReadCloser, error) { return http.NoBody, nil }})
+	for _, name := range []string{"", "other"} {
+		for g.sockets.try(name, Small, 0) == nil {
+		}
+	}
+	if r := g.Answer(&Exchange{}, database.Reply{Body: make([]byte, 1<<20)}); len(r.Body) != 1<<20 {
+		t.Errorf("a result became %s", r.Body)
+	}
+	node.Book(1 << 30)
+	e := g.ReadEntries(t.Context(), Grant{}, []byte("head\n{\"spooled\":\"x\"}\nend\n"))
+	if got := string(e.Next()) + string(e.Next()); got != "head\nend\n" {
+		t.Errorf("a cursor became %s", got)
 	}
 }

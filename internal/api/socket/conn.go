@@ -250,7 +250,7 @@ func (c *conn) write(k *cork) {
 	}
 }
 
-func (c *conn) writeMessage(m outgoing, deadline *time.Timer) error {
+func (c *conn) writeMessage(m *outgoing, deadline *time.Timer) error {
 	if m.rest == nil {
 		return c.ws.Write(context.Background(), websocket.MessageText, m.message)
 	}

@@ -41,6 +41,8 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	if doubted && !intent.MayEnd && !intent.NeedsNoTransaction() {
 		body = withBaton(database.MarkDoubt(baton), rest)
 	}
+	// A copy of the body is sent, so nothing may keep the original meanwhile.
+	baton, rest = bytes.Clone(baton), bytes.Clone(rest[:min(len(rest), admission.Small)])
 	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() && !accepts {
 		x.Body = database.Native.Sign(body)
 		r = t.o.Controller.Bar(x, noTransactions)
