@@ -136,6 +136,14 @@ func (p *Pool) borrow(held, more int64) bool {
 	return true
 }
 
+// giveBack undoes borrow.
+func (p *Pool) giveBack(bytes int64) {
+	if bytes > 0 {
+		p.repay(bytes)
+		p.node().Repay(bytes)
+	}
+}
+
 //export goBorrow
 func goBorrow(conn C.uintptr_t, held, more C.int64_t) C.int {
 	c := cgo.Handle(conn).Value().(*Conn)
@@ -186,11 +194,8 @@ func (c *Conn) Borrow(bytes int64) bool {
 
 // Repay gives all of that back.
 func (c *Conn) Repay() {
-	if c.borrowed > 0 {
-		c.pool.repay(c.borrowed)
-		c.pool.node().Repay(c.borrowed)
-		c.borrowed = 0
-	}
+	c.pool.giveBack(c.borrowed)
+	c.borrowed = 0
 }
 
 //export goNoMemory

@@ -82,7 +82,7 @@ var driver = &sqlite3.SQLiteDriver{ConnectHook: func(conn *sqlite3.SQLiteConn) e
 		} else if ok {
 			value = string(blob)
 		}
-		return pattern.Match(expr, fmt.Sprint(value), func() bool { return false })
+		return pattern.Match(expr, fmt.Sprint(value), func(int64) bool { return true }, func() bool { return false })
 	}, true)
 }}
 

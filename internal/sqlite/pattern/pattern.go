@@ -14,7 +14,9 @@ import (
 
 const (
 	maxLength = 5000 // in bytes, as for LIKE
-	// A size is about a count of instructions, each of which takes some 100 bytes during a match.
+	// A size is about a count of instructions, each of which takes bytesPerSize during a match.
+	bytesPerSize  = 256
+	freeSize      = 1000
 	maxSize       = 20_000
 	maxCachedSize = 5 * maxSize
 	overhead      = 20 // the size of an empty expression
@@ -47,10 +49,11 @@ var cache = struct {
 }{byText: map[string]compiled{}}
 
 // Match reports whether text has a match of expr, and keeps neither. During long work it calls stop, and
-// once that has returned true, the result means nothing.
-func Match(expr, text string, stop func() bool) (bool, error) {
+// once that has returned true, the result means nothing. Nor does it if borrow refuses the memory of a large pattern,
+// which a statement keeps for as long as stop has it wait.
+func Match(expr, text string, borrow func(bytes int64) bool, stop func() bool) (bool, error) {
 	c, err := compile(expr)
-	if err != nil {
+	if err != nil || c.size > freeSize && !borrow(int64(c.size)*bytesPerSize) {
 		return false, err
 	}
 	if len(text)*c.size <= stride {

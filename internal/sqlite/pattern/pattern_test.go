@@ -17,7 +17,7 @@ func TestAnAnchoredPatternCompilesInLittleMemory(t *testing.T) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	found, err := Match(expr+"$", "\u0101\u0105", never)
+	found, err := Match(expr+"$", "\u0101\u0105", lend, never)
 	runtime.ReadMemStats(&after)
 	if bytes := after.TotalAlloc - before.TotalAlloc; !found || err != nil || bytes > 8<<20 {
 		t.Errorf("found %v with error %v, and allocated %d bytes", found, err, bytes)
@@ -30,7 +30,7 @@ func TestOnlyFewWideRangesMayIgnoreCase(t *testing.T) {
 		for expr, want := range map[string]error{
 			"(?i)[" + few + "]": nil, "[" + many + "]": nil, "(?i)[" + many + "]": errTooWide, "(?si:[" + many + "])": errTooWide,
 		} {
-			if found, err := Match(expr, "c", never); err != want || found != (want == nil) {
+			if found, err := Match(expr, "c", lend, never); err != want || found != (want == nil) {
 				t.Errorf("%s: found %v with error %v, want error %v", expr, found, err, want)
 			}
 		}
@@ -40,7 +40,7 @@ func TestOnlyFewWideRangesMayIgnoreCase(t *testing.T) {
 func TestAnswersAreThoseOfThePatternAsWritten(t *testing.T) {
 	for _, expr := range []string{"", "^a$", "^a|b$", "|a", `\Qa(`, "(?i)^A", "(?m)^b", "{a", "{,2}", "(?:)*b", "(?i)(?-i)a"} {
 		for _, text := range []string{"", "a", "ba", "a\nb", "a(", "{a", "{,2}", strings.Repeat("a", stride) + "b"} {
-			if found, err := Match(expr, text, never); err != nil || found != regexp.MustCompile(expr).MatchString(text) {
+			if found, err := Match(expr, text, lend, never); err != nil || found != regexp.MustCompile(expr).MatchString(text) {
 				t.Errorf("%q in %.9q: found %v with error %v", expr, text, found, err)
 			}
 		}
@@ -50,7 +50,7 @@ func TestAnswersAreThoseOfThePatternAsWritten(t *testing.T) {
 func TestGroupsTakeNoMemoryInAMatch(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	if _, err := Match(strings.Repeat("()", 2000)+"a{1000}a{1000}b", strings.Repeat("a", 2100), never); err != nil {
+	if _, err := Match(strings.Repeat("()", 2000)+"a{1000}a{1000}b", strings.Repeat("a", 2100), lend, never); err != nil {
 		t.Fatal(err)
 	}
 	runtime.ReadMemStats(&after)
@@ -86,3 +86,5 @@ func TestAPatternMeansTheSameWithoutItsCaptures(t *testing.T) {
 		}
 	}
 }
+
+func lend(int64) bool { return true }
