@@ -2,9 +2,11 @@ package api
 
 import (
 	"bytes"
+	"net/http"
 	"strings"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -64,5 +66,19 @@ func TestAnOldLeaderGetsTheServerlessClientsNextBeginOnANewStream(t *testing.T) 
 		text(`{"baton":null,"requests":[{"type":"sequence","sql":"BEGIN "},{"type":"get_autocommit"}]}`))
 	if n := len(calls); n != 2 || !strings.Contains(<-calls, `"close"`) || !strings.Contains(<-calls, `"baton":null`) {
 		t.Errorf("the leader's %d calls were not a close and a new stream", n)
+	}
+}
+
+func TestTheLeaderLearnsOfAnOffThatIsRefusedWithItsTransaction(t *testing.T) {
+	calls := make(chan string, 10)
+	f := start(t, Options{Router: routerFunc(func(name string, c database.Call) database.Reply {
+		calls <- string(c.Body)
+		return answerOK(name, c)
+	})})
+	f.expect(f.do("POST /db/acme/v3/pipeline",
+		text(`{"baton":null,"requests":[{"type":"sequence","sql":"PRAGMA foreign_keys = 0; BEGIN"}]}`),
+		workaround.VersionHeader, "libsql-remote-0.9"), http.StatusOK, "transactions=yes")
+	if len(calls) != 1 || !strings.Contains(<-calls, `foreign_keys = OFF"`) {
+		t.Error("the leader was not told")
 	}
 }

@@ -100,6 +100,7 @@ func (m *Manager) open(group uint64, now time.Duration) *tenant {
 	t.snapshots.t = t
 	t.snapshots.pool.Size, t.snapshots.pool.Within = m.options.pool.Size/readersShare, m.options.pool
 	m.tenants[group] = t
+	m.shelf.handBack(t)
 	m.residence.book(t, minFootprint)
 	m.metrics.openings.Inc()
 	if !m.sweeping {

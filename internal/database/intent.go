@@ -30,7 +30,7 @@ type Intent struct {
 	keysOff        bool                           // one of them turns foreign keys off
 	keysOffOutside bool                           // and does so outside a transaction
 	leavesKeysOff  bool                           // and no later one turns them on
-	likeDump       int                            // how many of them are those of dumpOpening
+	unlikeDump     bool                           // one of them would not be in a dump
 	requests       int                            // that have any
 	storedRead     int                            // bytes of stored scripts
 }

@@ -175,6 +175,7 @@ type Manager struct {
 
 	mu       sync.Mutex
 	tenants  map[uint64]*tenant
+	shelf    shelf
 	ready    readyQueue
 	disk     diskQueue
 	caughtUp time.Duration // when a turn last began promptly
@@ -197,6 +198,7 @@ func NewManager(h *host.Host, o Options) *Manager { return newManager(raftHost{h
 func newManager(h engine, o Options) *Manager {
 	m := &Manager{
 		host:       h,
+		shelf:      shelf{},
 		options:    o.withDefaults(),
 		born:       time.Now(),
 		boot:       rand.Uint32(),

@@ -243,8 +243,8 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 	first := r.first
 	r.first = step{}
 	response, txn, err := x.run(r.t, j, r.conn, conditions{source: r.snapshot, txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
-	if word := x.wordForOthers(); word != sqlite.NoWord && err == nil {
-		r.t.strayPragma.note(r.t.m, j.strayKey(), word)
+	if word := x.wordForOthers(); word != sqlite.NoWord && err == nil && (txn == nil || word != sqlite.KeysOn) {
+		err = r.t.strayPragma.note(&keyTable{m: r.t.m, conn: r.conn}, &j.Call, word)
 	}
 	return response, txn, err
 }

@@ -75,7 +75,10 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 }
 
 func newFamily(t *testing.T, action string) *fakeHost {
-	h := newFake(t, Options{})
+	return familyOn(newFake(t, Options{}), action)
+}
+
+func familyOn(h *fakeHost, action string) *fakeHost {
 	h.expect("ok", sequence(`CREATE TABLE p(id INTEGER PRIMARY KEY, name); INSERT INTO p VALUES (1, 'a');
 		CREATE TABLE c(p REFERENCES p ON DELETE `+action+`); INSERT INTO c VALUES (1)`))
 	return h

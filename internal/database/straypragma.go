@@ -17,13 +17,13 @@ import (
 // for sqlite/refill.go: until it is taken back, and for Options.KeyLifetime at most. To outlast its leader it is
 // recorded under a key that no header can carry, of whose rows the newest counts.
 
-// strayKey returns that key. Release 0.1.0 has one for all tokens.
-func (c *Call) strayKey() string {
-	key := []byte("\x00foreign_keys")
-	if !c.OldNodes && c.Token.Digest != 0 {
-		key = binary.BigEndian.AppendUint64(key, uint64(c.Token.Digest))
+// strayKeys returns those that count for a call, and first the one for its OFF. Release 0.1.0 has one for all tokens.
+func (c *Call) strayKeys() []string {
+	const shared = "\x00foreign_keys"
+	if c.OldNodes || c.Token.Digest == 0 {
+		return []string{shared}
 	}
-	return string(key)
+	return []string{string(binary.BigEndian.AppendUint64([]byte(shared), uint64(c.Token.Digest))), shared}
 }
 
 // noteRefusedOff follows the refusal of a request, which a program may catch, or never look at.
@@ -46,7 +46,8 @@ func (x *executor) wordForOthers() sqlite.KeysWord {
 		return sqlite.KeysMissed
 	case word == sqlite.KeysOn, x.vain.isDump():
 		return word
-	case s.session.NoForeignKeys && x.vain.leavesKeysOff && unaware, used && s.client.dropsStreams():
+	case s.session.NoForeignKeys && x.vain.leavesKeysOff && unaware,
+		s.client.dropsStreams() && (used || s.session.NoForeignKeys && word == sqlite.KeysOff && s.inTransaction()):
 		return sqlite.KeysMissed
 	case used:
 		return sqlite.KeysOn
@@ -63,36 +64,22 @@ func keepWord(t *tenant, x *executor, word sqlite.KeysWord, mayWrite bool) error
 	if word == sqlite.NoWord && (x.call.System || x.conn.Commits() == x.commits || p.isEmpty()) {
 		return nil
 	}
-	key := x.call.strayKey()
-	p.note(t.m, key, word)
 	// A transaction that is refused changes no byte.
-	if !mayWrite || x.refusedOff && !x.vain.keysOffOutside || t.leadership.Admit(true) != nil {
-		return nil
+	if err := p.note(t.keys, x.call, word); err != nil ||
+		!mayWrite || x.refusedOff && !x.vain.keysOffOutside || t.leadership.Admit(true) != nil {
+		return err
 	}
 	words := p.take()
-	if word == sqlite.KeysOn {
-		words[key] = unrecordedWord{word: word}
-	}
 	for _, key := range slices.Sorted(maps.Keys(words)) {
-		had, err := t.keys.recordedWord(key)
-		if word := words[key].word; err == nil && replaces(word, had) {
-			err = t.keys.recordKey(&Call{Key: key, Body: []byte{byte(word)}}, []byte("{}"), nil, idleSlack)
+		had, row, err := t.keys.recordedWord(key)
+		if w := words[key]; err == nil && w.overrides(had, row) {
+			err = t.keys.recordKey(&Call{Key: key, Body: []byte{byte(w.word)}}, []byte("{}"), nil, idleSlack)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func replaces(word, had sqlite.KeysWord) bool {
-	switch word {
-	case sqlite.KeysOn:
-		return had != sqlite.NoWord
-	case sqlite.KeysOff:
-		return had != sqlite.KeysMissed
-	}
-	return word == sqlite.KeysMissed
 }
 
 // unrecordedPragma has the words that came while nothing could be written, by their keys.
@@ -104,22 +91,41 @@ type unrecordedPragma struct {
 type unrecordedWord struct {
 	word  sqlite.KeysWord
 	until time.Duration
+	// before is the first row of keys that an ON does not take back, since another leader may write that later.
+	before int64
 }
 
-func (p *unrecordedPragma) note(m *Manager, key string, word sqlite.KeysWord) {
+func (w unrecordedWord) overrides(had sqlite.KeysWord, row int64) bool {
+	switch w.word {
+	case sqlite.KeysOn:
+		return had != sqlite.NoWord && row < w.before
+	case sqlite.KeysOff:
+		return had != sqlite.KeysMissed
+	}
+	return w.word == sqlite.KeysMissed
+}
+
+// note takes the keys as the call has seen them.
+func (p *unrecordedPragma) note(k *keyTable, c *Call, word sqlite.KeysWord) (err error) {
+	now, keys := k.m.now(), c.strayKeys()
+	w := unrecordedWord{word: word, until: now + k.m.options.KeyLifetime}
+	if word != sqlite.KeysOn {
+		keys = keys[:1]
+	} else if w.before, err = k.nextRow(); err != nil {
+		return err
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := m.now()
 	maps.DeleteFunc(p.words, func(_ string, w unrecordedWord) bool { return now >= w.until })
-	switch {
-	case word == sqlite.KeysOn:
-		delete(p.words, key)
-	case replaces(word, p.words[key].word):
-		if p.words == nil {
-			p.words = map[string]unrecordedWord{}
-		}
-		p.words[key] = unrecordedWord{word, now + m.options.KeyLifetime}
+	if p.words == nil {
+		p.words = map[string]unrecordedWord{}
 	}
+	for _, key := range keys {
+		if word == sqlite.KeysOn || w.overrides(p.words[key].word, 0) {
+			p.words[key] = w
+		}
+	}
+	return nil
 }
 
 func (p *unrecordedPragma) isEmpty() bool {
@@ -128,21 +134,20 @@ func (p *unrecordedPragma) isEmpty() bool {
 	return len(p.words) == 0
 }
 
-// take returns a map that is not nil.
-func (p *unrecordedPragma) take() map[string]unrecordedWord {
+func (p *unrecordedPragma) take() (words map[string]unrecordedWord) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	defer clear(p.words)
-	return maps.Collect(maps.All(p.words))
+	words, p.words = p.words, nil
+	return words
 }
 
-func (p *unrecordedPragma) word(m *Manager, key string) sqlite.KeysWord {
+func (p *unrecordedPragma) word(m *Manager, key string) unrecordedWord {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if w, found := p.words[key]; found && m.now() < w.until {
-		return w.word
+		return w
 	}
-	return sqlite.NoWord
+	return unrecordedWord{}
 }
 
 // StrayWord implements [sqlite.Elsewhere]. A client that keeps a stream outside its transactions
@@ -155,31 +160,38 @@ func (x *executor) StrayWord() (sqlite.KeysWord, error) {
 	case k == nil, x.pipeline.Baton != nil && x.txn == nil && !s.onSocket && s.client == AnyClient:
 		return sqlite.NoWord, nil
 	}
-	key := x.call.strayKey()
-	k.onSpare = true
-	word, err := k.recordedWord(key)
-	if later := k.unrecorded.word(x.m, key); replaces(later, word) {
-		word = later
+	standing := sqlite.NoWord
+	for _, key := range x.call.strayKeys() {
+		k.onSpare = true
+		word, row, err := k.recordedWord(key)
+		if later := k.unrecorded.word(x.m, key); later.overrides(word, row) {
+			word = later.word
+		}
+		if err != nil || word == sqlite.KeysMissed {
+			return word, err
+		} else if word == sqlite.KeysOff {
+			standing = word
+		}
 	}
-	return word, err
+	return standing, nil
 }
 
-// recordedWord returns the OFF that stands under a key, or NoWord.
-func (k *keyTable) recordedWord(key string) (sqlite.KeysWord, error) {
+// recordedWord returns the OFF that stands under a key, with its row, or NoWord.
+func (k *keyTable) recordedWord(key string) (sqlite.KeysWord, int64, error) {
 	defer k.closeSpare()
 	err, hash := k.loadIndex(), xxh3.HashString128(key)
 	id, known := k.index[hash.Lo]
 	if !known {
-		return sqlite.NoWord, err
+		return sqlite.NoWord, 0, err
 	}
 	for _, word := range [...]sqlite.KeysWord{sqlite.KeysMissed, sqlite.KeysOff} {
 		switch m, _, err := k.compare(id, hash.Hi, []byte{byte(word)}); {
 		case err != nil || m == otherID:
-			return sqlite.NoWord, err
+			return sqlite.NoWord, 0, err
 		case m == sameBody:
-			return word, nil
+			return word, id, nil
 		}
 	}
 	delete(k.index, hash.Lo) // which spares later statements the look
-	return sqlite.NoWord, nil
+	return sqlite.NoWord, 0, nil
 }

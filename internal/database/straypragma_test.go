@@ -1,7 +1,9 @@
 package database
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -17,6 +19,13 @@ func TestNoActionRunsForAClientWhosePragmaWasRefusedOrDropped(t *testing.T) {
 		"in Go's pool":      func(c *client) { c.expectFrom(GoDriver, "ok", used) },
 		"of the serverless": func(c *client) { c.expectFrom(Serverless, "ok", used) },
 		"on a socket":       func(c *client) { c.check(c.h.submit(Call{Kind: Socket, Body: MarkLast(body("", used), true)}), "ok") },
+		"ahead of a native transaction that is rolled back": func(c *client) {
+			c.expectFrom(Native, "ok", sequence(keysOff+"; BEGIN"))
+			c.expectFrom(Native, "ok ok", "ROLLBACK", closeStream)
+		},
+		"in a script that opens like a dump": func(c *client) {
+			c.expect("ok ok", sequence("PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE d AS SELECT * FROM p; COMMIT"), closeStream)
+		},
 		"ahead of a native transaction": func(c *client) {
 			c.expectFrom(Native, "ok", sequence(keysOff+"; BEGIN"))
 			c.expectFrom(Native, "ok ok ok", "UPDATE p SET name = 'b'", "COMMIT", closeStream)
@@ -53,7 +62,7 @@ func TestActionsRunForAClientThatCannotTakeForeignKeysToBeOff(t *testing.T) {
 		requests []string
 	}{
 		{0, []string{sequence(keysOff + ";" + update + ";" + keysOn), closeStream}},
-		{0, []string{sequence("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCREATE TABLE d(a);\nCOMMIT;"), closeStream}},
+		{0, []string{sequence("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCREATE TABLE d(a);\nINSERT INTO d VALUES('select');\nCREATE VIEW w AS SELECT 1;\nCOMMIT;"), closeStream}},
 		{0, []string{keysOff, update, closeStream}},
 		{0, []string{sequence(keysOff + ";" + update)}},
 		{7, []string{sequence(keysOff + ";" + update), closeStream}},
@@ -73,4 +82,43 @@ func TestAStreamWhosePragmaWasRefusedNeedsItsOwnOn(t *testing.T) {
 	c.expect("SQLITE_CONSTRAINT 1", "DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")
 	c.expect("ok", keysOn)
 	c.expect("ok 0", "DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")
+}
+
+func TestAnOnCountsWhileAnotherStreamWrites(t *testing.T) {
+	h := newFamily(t, "CASCADE")
+	h.expect("SQLITE_MISUSE ok", keysOff, closeStream)
+	writer := h.client()
+	writer.expect("ok", "BEGIN IMMEDIATE")
+	h.expect("ok ok", keysOn, closeStream)
+	writer.expect("ok", "COMMIT")
+	h.expect("ok 0", "DELETE FROM p", "SELECT count(*) FROM c")
+}
+
+func TestAnOffOutlastsTheClustersUpgrade(t *testing.T) {
+	var upgraded atomic.Bool
+	h := familyOn(newFake(t, Options{OldNodes: func() bool { return !upgraded.Load() }}), "CASCADE")
+	c := h.client()
+	c.call.Token.Digest = 7
+	c.expect("SQLITE_MISUSE ok", keysOff, closeStream)
+	upgraded.Store(true)
+	c.expect("SQLITE_CONSTRAINT ok", "DELETE FROM p", closeStream)
+	c.expect("ok ok", keysOn, closeStream)
+	c.expect("ok", "DELETE FROM p")
+}
+
+func TestADatabaseThatIsClosedRemembersItsClients(t *testing.T) {
+	h := familyOn(newFake(t, Options{IdleTimeout: time.Millisecond, TransactionTimeout: time.Minute}), "CASCADE")
+	pooled := h.client()
+	pooled.expectFrom(GoDriver, "ok", "BEGIN")
+	h.expect("SQLITE_MISUSE ok", keysOff, closeStream)
+	pooled.expectFrom(GoDriver, "ok", closeStream)
+	for open := 1; open > 0; time.Sleep(time.Millisecond) {
+		h.m.mu.Lock()
+		open = len(h.m.tenants)
+		h.m.mu.Unlock()
+	}
+	h.expect("SQLITE_CONSTRAINT", "DELETE FROM p")
+	if reply := <-h.submit(Call{Body: GoDriver.Sign(body("", "DELETE FROM c"))}); reply.Status != NotApplied {
+		t.Errorf("the write behind the BEGIN got %s", reply.Body)
+	}
 }

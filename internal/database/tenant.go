@@ -157,6 +157,7 @@ func (t *tenant) takeTurn(x *executor) {
 		m.schedule(t, m.now())
 	} else if t.leadership == nil && !t.asking && t.unused() && m.tenants[t.group] == t {
 		delete(m.tenants, t.group)
+		m.shelf.put(t, now)
 		m.readMeter(t)
 		m.residence.book(t, 0)
 	}

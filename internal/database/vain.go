@@ -7,6 +7,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // A transaction or a PRAGMA ends with its stream, and most libraries end streams unknown to the application. So what
@@ -41,15 +42,35 @@ func (i Intent) Lingers() bool {
 	return i.Opens || i.leavesKeysOff || i.unused != [len(i.unused)]position{}
 }
 
+// LeavesKeysOff reports whether its last PRAGMA foreign_keys is an OFF that would have counted.
+func (i Intent) LeavesKeysOff() bool { return i.leavesKeysOff && i.keysOffOutside }
+
 // dumpOpening is how sqlite3 begins a dump. The application has not written that PRAGMA, which is for the dump alone.
 var dumpOpening = [...]string{"PRAGMA foreign_keys=OFF", "BEGIN TRANSACTION", "CREATE TABLE"}
 
-func (i Intent) isDump() bool { return i.likeDump == len(dumpOpening) }
+func (i Intent) isDump() bool { return !i.unlikeDump && i.Statements >= len(dumpOpening) }
+
+// goesOnLikeDump reports whether a dump's nth statement could be this one, which reads and changes no earlier row.
+func goesOnLikeDump(n int, head []byte) bool {
+	if n <= len(dumpOpening) && !bytes.HasPrefix(head, []byte(dumpOpening[n-1])) {
+		return false
+	}
+	w := sqltext.Words(head)
+	if creates := w.Take("CREATE"); creates && !w.Take("TABLE") {
+		return true
+	} else if !creates && !(w.Take("INSERT") && w.Take("INTO")) {
+		return w.Take("BEGIN") || w.Take("COMMIT") || w.Take("ANALYZE") || w.Take("PRAGMA") || bytes.HasPrefix(head, []byte("DELETE FROM sqlite_"))
+	}
+	for ; !w.Ended() && !w.Take("VALUES"); w.Next() {
+		if w.Take("SELECT") {
+			return false
+		}
+	}
+	return true
+}
 
 func (i *Intent) followSettings(verb sqlite.Verb, head []byte) {
-	if i.Statements <= len(dumpOpening) && bytes.HasPrefix(head, []byte(dumpOpening[i.Statements-1])) {
-		i.likeDump++
-	}
+	i.unlikeDump = i.unlikeDump || !goesOnLikeDump(i.Statements, head)
 	if verb != sqlite.Other && i.unused == [len(i.unused)]position{} {
 		return
 	}

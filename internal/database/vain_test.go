@@ -126,9 +126,7 @@ func TestNoWriteJoinsAScriptWithoutItsCommit(t *testing.T) {
 }
 
 func TestTheSocketOfAnOldNodeMayBeClosingItsStream(t *testing.T) {
-	h := newFake(t, Options{OldNodes: func() bool { return true }})
-	h.expect("ok", sequence(`CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);
-		INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)`))
+	h := familyOn(newFake(t, Options{OldNodes: func() bool { return true }}), "CASCADE")
 	h.client().check(h.submit(Call{Kind: Socket, Body: body("", "PRAGMA recursive_triggers = ON")}), "ok")
 	h.client().check(h.submit(Call{Kind: Socket, Body: body("", keysOff)}), "ok")
 	h.expect("SQLITE_CONSTRAINT", "DELETE FROM p WHERE id = 1")

@@ -77,7 +77,7 @@ func (s *stream) mayHaveLeftSnapshot() bool {
 }
 
 const snapshotMayBeLeft = "the database has changed since this read-only transaction began, and no node can tell whether the client " +
-	"is still in it. Start over, or use @libsql/client, or accept stale reads with ?transactions=yes in the URL: " +
+	"is still in it. Start over, give each get() a LIMIT 1, or use @libsql/client, or accept stale reads with ?transactions=yes in the URL: " +
 	"see Upgrade steps in CHANGELOG.md"
 
 // mayReadStale refuses such a client's call, unless it would read the same outside the transaction.

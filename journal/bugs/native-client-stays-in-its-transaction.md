@@ -54,7 +54,7 @@ A read of at most one row, of any size, is thereby as safe as a write.
 
 Transactions that may write are refused. A read-only one could still stay open, and its reads go stale. A sound one sends the same bytes, but the two need different answers only once the database has changed.
 So unless every call has come on the connection that carried its baton, and no other stream has used that, a read runs only while its snapshot is the leader's present state.
-`TestTheNativeClientReadsNothingStaleAfterALostCommit` shows it. The cost: behind a proxy, this client's report of several reads fails if a write comes between them.
+`TestTheNativeClientReadsNothingStaleAfterALostCommit` shows it. The cost (native-report-fails-without-a-proxy): behind a proxy, or after a `get()` of several rows, this client's report of several reads fails if a write comes between them.
 
 One way to a stale read is left. Rows are left unread, the `COMMIT` and `ROLLBACK` are lost on new connections, and the first then serves again. A sound `all()` and the read behind it look the same.
 

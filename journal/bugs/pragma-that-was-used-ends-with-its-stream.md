@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Also: on-beside-a-transaction-is-ignored, idle-database-forgets-a-refused-off, rebuild-script-passes-for-a-dump, native-off-ahead-of-begin-is-forgotten, cluster-upgrade-forgets-a-standing-off.
+
 **Found** while fixing [the PRAGMA that is sent by itself](refill-after-a-missed-pragma-empties-children.md), and by the reviewer of that fix.
 
 **How it showed.** One script turned foreign keys off and wrote. A later call deleted parents, counted on that PRAGMA, and cascaded.
@@ -14,7 +16,11 @@ And a client's `DROP TABLE` still cascaded after `PRAGMA foreign_keys = ON`.
 A statement that may set one off is first run and undone, with the test that migrations get, so its shape does not matter. A client's `DROP TABLE` never cascades.
 [The decision](../decisions/changing-tables.md#one-rule-for-an-off-that-is-missed) says why the database must remember that, and for how long.
 
-**Test.** `TestNoActionRunsForAClientWhosePragmaWasRefusedOrDropped`, `TestAStreamWhosePragmaWasRefusedNeedsItsOwnOn` and `TestOnlyAnEarlierMigrationsDropCascades`.
+The tester of a first version found it forgetful: of an `ON` beside another transaction, of an `OFF` ahead of a `BEGIN` that was refused or rolled back, when the database was closed, and at `cluster upgrade`.
+It also took any script for a dump that began like one.
+
+**Test.** `TestAnOnCountsWhileAnotherStreamWrites`, `TestADatabaseThatIsClosedRemembersItsClients`, `TestAnOffOutlastsTheClustersUpgrade`,
+`TestNoActionRunsForAClientWhosePragmaWasRefusedOrDropped`, `TestAStreamWhosePragmaWasRefusedNeedsItsOwnOn` and `TestOnlyAnEarlierMigrationsDropCascades`.
 `TestActionsRunForAClientThatCannotTakeForeignKeysToBeOff` has the sound uses.
 
 **Cost.** A script that leaves foreign keys off has that token's cascades refused for ten minutes, unless `ON` follows. Meanwhile a statement that may set one off runs two or three times.

@@ -78,8 +78,7 @@ func (t *Tracker) refuseStray(x *admission.Exchange, index int64, intent databas
 	switch {
 	case ends:
 		// The leader holds back the writes of the pool's other connections until it hears of this.
-		r := t.send(&admission.Exchange{Grant: x.Grant, Kind: x.Kind}, database.GoDriver, x.Body)
-		r.Hold.Release()
+		t.tell(x.Grant, database.GoDriver, x.Body)
 		baton = nil
 	case index%perMilli == begun:
 		// An error carries no index, but the driver takes one from any result.

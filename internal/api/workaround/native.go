@@ -45,7 +45,7 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	baton, rest = bytes.Clone(baton), bytes.Clone(rest[:min(len(rest), admission.Small)])
 	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() && !accepts {
 		x.Body = database.Native.Sign(body)
-		r = t.o.Controller.Bar(x, noTransactions)
+		r = t.bar(x, noTransactions)
 	} else if work, closes := bytes.CutSuffix(body, []byte(`,{"type":"get_autocommit"}`+closeLast)); closes {
 		r = t.doClosing(x, intent, baton, body, work)
 		if r.Problem == nil {

@@ -38,14 +38,13 @@ func (t *Tracker) doServerless(v Visit) admission.Response {
 	// At a leader of release 0.1.0, no BEGIN frees a stream.
 	if ok && t.o.Controller.OldNodes() && database.IsCutShort(baton) {
 		if intent := intentOf(x.Kind, database.Serverless.Sign(body)); intent.Statements == 1 && intent.Begins() {
-			r := t.send(&admission.Exchange{Grant: x.Grant, Kind: database.PipelineV3}, database.AnyClient, closeCall(baton))
-			r.Hold.Release()
+			t.tell(x.Grant, database.AnyClient, closeCall(baton))
 			body = append([]byte(batonFirst+"null"), rest...)
 		}
 	}
 	x.Body = database.Serverless.Sign(body)
 	if origin == "" && intentOf(x.Kind, x.Body).Opens {
-		return t.o.Controller.Bar(x, noPublicURL)
+		return t.bar(x, noPublicURL)
 	}
 	r := t.o.Controller.Do(x)
 	if origin == "" || r.Problem != nil {

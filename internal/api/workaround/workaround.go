@@ -88,11 +88,25 @@ func (t *Tracker) send(x *admission.Exchange, client database.Client, body []byt
 	return t.o.Controller.Do(x)
 }
 
+// bar is [admission.Controller.Bar]. The leader must learn of a PRAGMA foreign_keys = OFF that is refused with the call.
+func (t *Tracker) bar(x *admission.Exchange, why string) admission.Response {
+	if intentOf(x.Kind, x.Body).LeavesKeysOff() {
+		t.tell(x.Grant, database.AnyClient,
+			[]byte(`{"requests":[{"type":"sequence","sql":"PRAGMA foreign_keys = OFF"},{"type":"close"}]}`))
+	}
+	return t.o.Controller.Bar(x, why)
+}
+
+// tell sends a pipeline whose response is for nobody.
+func (t *Tracker) tell(grant admission.Grant, client database.Client, body []byte) {
+	r := t.send(&admission.Exchange{Grant: grant, Kind: database.PipelineV3}, client, body)
+	r.Hold.Release()
+}
+
 // EndTransaction is for a call that cannot be read. If its start has a baton, no COMMIT may go on without it.
 func (t *Tracker) EndTransaction(grant admission.Grant, call io.Reader) {
 	if baton := hrana.FindBaton(io.LimitReader(call, admission.Small), admission.Small); baton != nil {
-		r := t.send(&admission.Exchange{Grant: grant, Kind: database.PipelineV3}, database.HungUp, closeCall(baton))
-		r.Hold.Release()
+		t.tell(grant, database.HungUp, closeCall(baton))
 	}
 }
 
