@@ -98,14 +98,6 @@ func MarkGap(baton []byte) []byte {
 	return withMark(baton, gap)
 }
 
-// MarkDoubt returns the baton with which the native client's read-only transaction goes on only while its snapshot is current.
-func MarkDoubt(baton []byte) []byte {
-	if s := peekBaton(baton); s.mark == unmarked && s.home != "" && s.step.commitRow == 0 {
-		return withMark(baton, gap)
-	}
-	return baton
-}
-
 // InTransaction reports whether a baton's holder takes itself to be in a transaction, which may have
 // ended. It does not check the baton.
 func InTransaction(baton []byte) bool {

@@ -9,13 +9,14 @@ import (
 
 // In Go, db.Exec("BEGIN") has the bytes of db.Begin(), and the pool may give the statements behind it to any connection.
 // Those have no baton, but a write waits for the transaction's lock. By its turn the leader has seen what no sql.Tx does:
-// the stream was closed, or has timed out, with nothing behind its BEGIN. api/workaround has the BEGIN's own connection.
+// the stream was closed with nothing behind its BEGIN. One that only times out proves nothing, since a BeginTx that is
+// cancelled does so too. api/workaround has the BEGIN's own connection.
 
 // A bareBegin is a transaction of the Go driver's that has had no statement.
 type bareBegin struct {
 	txn     uint64
 	token   auth.Digest
-	until   time.Duration // the writes that have arrived by then may be meant for it
+	until   time.Duration // the writes that have arrived by then may be meant for it; zero until it is closed
 	refused bool          // one of those has been
 	ended   bool          // its program has sent COMMIT or ROLLBACK, on another stream
 }
@@ -45,28 +46,21 @@ func partedFromItsBegin(t *tenant, x *executor, j *job) bool {
 		return false
 	}
 	now, o := t.m.now(), &t.m.options
-	if open != nil && open.pooled {
-		list.find(open.step.txn, open.pooledBy).until = now
-	}
-	switch {
-	case s.step.txn != 0 && s.step.number == 0 && s.mark == unmarked && x.pipeline.Closes():
-		if b := list.find(s.step.txn, j.Token.Digest); !b.refused {
-			b.until = now + o.maxIdle()
-		}
-		return false
-	case s.step.txn != 0 || s.left != 0:
-		*list = slices.DeleteFunc(*list, func(b bareBegin) bool { return b.txn == s.step.txn || b.txn == s.left })
-		return false
+	bare := open != nil && open.pooled && open.pooledBy == j.Token.Digest
+	if bare && s.step == open.step && s.mark == unmarked && x.pipeline.Closes() {
+		list.find(s.step.txn, j.Token.Digest).until = now + o.maxIdle()
 	}
 	at := slices.IndexFunc(*list, func(b bareBegin) bool { return b.token == j.Token.Digest && !b.ended && j.arrived <= b.until })
-	if at < 0 || x.pipeline.Baton != nil && s.ended != unbegun {
+	if at < 0 && !bare || x.pipeline.Baton != nil && s.ended != unbegun {
 		return false
 	}
-	switch b, i := &(*list)[at], s.intent(&x.pipeline); {
+	switch i := s.intent(&x.pipeline); {
+	case isEnd(i.First) && at < 0: // it has overtaken the close
+		list.find(open.step.txn, j.Token.Digest).ended = true
 	case isEnd(i.First):
-		b.ended = true
-	case i.MayChange && !i.Begins() && (open == nil || open.step.txn != b.txn):
-		if !b.refused { // a program that stops at this error sends no ROLLBACK
+		(*list)[at].ended = true
+	case at >= 0 && i.MayChange && !i.Begins():
+		if b := &(*list)[at]; !b.refused { // a program that stops at this error sends no ROLLBACK
 			b.until, b.refused = now+o.TransactionTimeout, true
 		}
 		t.answer(j, notApplied(meantForBareBegin))

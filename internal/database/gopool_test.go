@@ -31,10 +31,11 @@ func TestNoWriteCommitsThatGosPoolHasPartedFromItsBegin(t *testing.T) {
 		h.client().expectFrom(GoDriver, "OUTCOME_UNKNOWN", "ROLLBACK")
 		h.client().check(h.submit(write), "ok")
 	})
-	t.Run("the connection lies idle", func(t *testing.T) {
+	t.Run("it is a BeginTx that was cancelled", func(t *testing.T) {
 		h, _ := begin(t, time.Second)
-		refused(t, <-h.submit(write))
-		h.expect("1", all)
+		if reply := <-h.submit(write); reply.Message == meantForBareBegin {
+			t.Error("a sound write was refused")
+		}
 	})
 	t.Run("it is a sql.Tx", func(t *testing.T) {
 		h, c := begin(t, time.Minute)

@@ -140,7 +140,7 @@ func (t *tenant) overtakerFor(x *executor, j *job) (o overtaker, ok bool) {
 	}
 	t.panics(func() {
 		defer x.reset()
-		if x.load(j) == nil && !x.seemsToWrite() && !x.stream.mayHaveLeftSnapshot() {
+		if x.load(j) == nil && !x.seemsToWrite() {
 			s := &x.stream
 			ok = s.home != "" || s.needsSnapshot || s.step.txn == 0 && !x.seemsToBegin()
 			o.job, o.stream = j, *s

@@ -119,7 +119,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		t.answer(j, notApplied("the transaction has gone on"))
 		return
 	}
-	if partedFromItsBegin(t, x, j) || mayReadStale(t, x, j) {
+	if partedFromItsBegin(t, x, j) {
 		return
 	}
 	if t.txn != nil && t.txn.step.txn == x.stream.left {

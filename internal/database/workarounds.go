@@ -70,36 +70,6 @@ func (c Client) closesUnseen(p *hrana.Pipeline) bool {
 	return c == GoDriver && p.Baton == nil && (len(p.Requests) != 1 || string(p.Requests[0].Stmt.SQL) != "BEGIN")
 }
 
-// mayHaveLeftSnapshot reports whether the native client may have lost the COMMIT of its read-only transaction on the way.
-// It then goes on in that transaction, unknown to the application.
-func (s *stream) mayHaveLeftSnapshot() bool {
-	return s.client == Native && s.mark == gap && s.home != "" && s.step.commitRow == 0
-}
-
-const snapshotMayBeLeft = "the database has changed since this read-only transaction began, and no node can tell whether the client " +
-	"is still in it. Start over, give each get() a LIMIT 1, or use @libsql/client, or accept stale reads with ?transactions=yes in the URL: " +
-	"see Upgrade steps in CHANGELOG.md"
-
-// mayReadStale refuses such a client's call, unless it would read the same outside the transaction.
-func mayReadStale(t *tenant, x *executor, j *job) bool {
-	if !x.stream.mayHaveLeftSnapshot() {
-		return false
-	} else if i := x.stream.intent(&x.pipeline); i.NeedsNoTransaction() || isEnd(i.First) {
-		return false
-	} else if t.confirmFirst(j) {
-		return true
-	}
-	r, taken := t.snapshots.unpark(&x.stream, j)
-	if taken && t.shows(r) {
-		r.start(j)
-		return true
-	} else if taken {
-		r.close()
-	}
-	t.answer(j, notApplied(snapshotMayBeLeft))
-	return true
-}
-
 // missesErrorsOf reports whether the client would commit after a step of the request has failed. The Go driver
 // cuts a large text into batches without conditions, and reads the errors of only the first, after its COMMIT.
 func (c Client) missesErrorsOf(r *hrana.Request) bool {

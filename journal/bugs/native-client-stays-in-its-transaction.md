@@ -52,11 +52,11 @@ A read of at most one row, of any size, is thereby as safe as a write.
 
 ### Without `?transactions=yes`
 
-Transactions that may write are refused. A read-only one could still stay open, and its reads go stale. A sound one sends the same bytes, but the two need different answers only once the database has changed.
-So unless every call has come on the connection that carried its baton, and no other stream has used that, a read runs only while its snapshot is the leader's present state.
-`TestTheNativeClientReadsNothingStaleAfterALostCommit` shows it. The cost (native-report-fails-without-a-proxy): behind a proxy, or after a `get()` of several rows, this client's report of several reads fails if a write comes between them.
+Transactions that may write are refused. A read-only one can still stay open, and its reads go stale: `TestTheNativeClientReadsNothingStaleAfterALostCommit` is expected to fail.
 
-One way to a stale read is left. Rows are left unread, the `COMMIT` and `ROLLBACK` are lost on new connections, and the first then serves again. A sound `all()` and the read behind it look the same.
+**A fix that was undone.** A sound one sends the same bytes, but the two need different answers only once the database has changed. So a424106f ran a read only while its snapshot was the leader's present state,
+unless every call had come on the connection that carried its baton. That ended the stale read. But the tester of the fix saw 5 of 5 sound reports fail, with no proxy and no fault, after a `get()` of many rows and
+a write to another table (native-report-fails-without-a-proxy). Behind a proxy every report on a busy database would. Reading past others' writes is what such a transaction is for, so no narrower rule is left.
 
 ## What remains, and why
 

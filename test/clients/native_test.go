@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"os/exec"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // staleScript reads after the end of its read-only transaction was lost, and after another connection's write.
@@ -20,11 +22,7 @@ const before = count();
 assert.equal(count(), before);
 assert.throws(() => db.exec("COMMIT"));
 other.exec("INSERT INTO lines VALUES ('a', 1)");
-try {
-  console.log(count() === before ? "stale" : "fresh");
-} catch (error) {
-  assert.match(error.message, /transactions=yes/);
-}
+if (count() === before) console.log("stale");
 db.exec("ROLLBACK");
 assert.equal(count(), before + 1);`
 
@@ -46,7 +44,9 @@ func TestTheNativeClientReadsNothingStaleAfterALostCommit(t *testing.T) {
 		}
 		return nil
 	})
+	var broken error
 	if len(output) > 0 {
-		t.Errorf("the read was %s", output)
+		broken = fmt.Errorf("the read was %s", output)
 	}
+	knownbug.Expect(t, "native-client-stays-in-its-transaction", broken)
 }

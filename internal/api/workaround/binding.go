@@ -165,9 +165,8 @@ func (t *Tracker) bind(v Visit, call, response []byte) []byte {
 }
 
 // unbind is told of each call. It returns the baton as its leader gave it, with a gap if a call may have
-// been lost since. rest is what follows the baton. unbroken says that the call has followed its baton on a
-// connection that serves no other stream.
-func (t *Tracker) unbind(v Visit, baton, rest []byte) (_ []byte, unbroken bool) {
+// been lost since. rest is what follows the baton.
+func (t *Tracker) unbind(v Visit, baton, rest []byte) []byte {
 	bare, text, bound := bytes.Cut(baton, []byte(bindingSign))
 	var m move
 	from := &m.From
@@ -181,22 +180,22 @@ func (t *Tracker) unbind(v Visit, baton, rest []byte) (_ []byte, unbroken bool) 
 		t.begin(c, rest, stays)
 	}
 	if stays {
-		c.taken, unbroken = from.Call, !c.shared
+		c.taken = from.Call
 	}
 	t.mu.Unlock()
 	switch {
 	case !bound:
-		return baton, false
+		return baton
 	case err != nil: // a call that was refused unread has had its mark put behind the binding
 	case suspect:
 	case stays || t.ask(v.Request.Context(), m) == held:
-		return bare, unbroken
+		return bare
 	case c != nil:
 		t.mu.Lock()
 		c.doubted = from.Rows
 		t.mu.Unlock()
 	}
-	return database.MarkGap(bare), false
+	return database.MarkGap(bare)
 }
 
 // begin counts a connection's next call, and notes what that shows of its client.

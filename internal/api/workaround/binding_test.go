@@ -70,7 +70,7 @@ func TestABreakInASharedPoolEndsItsTransactions(t *testing.T) {
 		if got := tracker.ask(t.Context(), move{From: binding{Conn: kept.id, Call: 3}}); got != c.want {
 			t.Errorf("%+v: a call on a third connection finds %d", c, got)
 		}
-		baton, _ := tracker.unbind(Visit{Conn: kept.Conn}, fmt.Appendf(nil, "b."+bindingFormat, kept.id, 3, 0, "n1"), nil)
+		baton := tracker.unbind(Visit{Conn: kept.Conn}, fmt.Appendf(nil, "b."+bindingFormat, kept.id, 3, 0, "n1"), nil)
 		if (string(baton) == "b") != (c.want == held) {
 			t.Errorf("%+v: a call on the same connection has the baton %q", c, baton)
 		}

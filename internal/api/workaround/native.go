@@ -29,21 +29,13 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	x := v.Exchange
 	body := x.Body
 	baton, rest, _ := cutBaton(body)
-	bare, unbroken := t.unbind(v, baton, rest)
-	if !bytes.Equal(bare, baton) {
+	if bare := t.unbind(v, baton, rest); !bytes.Equal(bare, baton) {
 		baton, body = bare, withBaton(bare, rest)
 	}
 	// Its statements come as a batch, get_autocommit, and perhaps close.
 	intent := intentOf(x.Kind, body)
-	accepts := v.Request.URL.Query().Get("transactions") == "yes"
-	// The application may have left its read-only transaction. Its batons get no binding from now on, so that this lasts.
-	doubted := !accepts && !unbroken && database.InTransaction(baton)
-	if doubted && !intent.MayEnd && !intent.NeedsNoTransaction() {
-		body = withBaton(database.MarkDoubt(baton), rest)
-	}
-	// A copy of the body is sent, so nothing may keep the original meanwhile.
-	baton, rest = bytes.Clone(baton), bytes.Clone(rest[:min(len(rest), admission.Small)])
-	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() && !accepts {
+	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() &&
+		v.Request.URL.Query().Get("transactions") != "yes" {
 		x.Body = database.Native.Sign(body)
 		r = t.bar(x, noTransactions)
 	} else if work, closes := bytes.CutSuffix(body, []byte(`,{"type":"get_autocommit"}`+closeLast)); closes {
@@ -54,7 +46,7 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	} else {
 		r = t.send(x, database.Native, body)
 	}
-	if r.Problem == nil && !doubted {
+	if r.Problem == nil {
 		r.Body = t.bind(v, rest, r.Body)
 	}
 	return r
