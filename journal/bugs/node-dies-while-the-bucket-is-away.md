@@ -10,6 +10,8 @@ Status: fixed
 that when the log no longer has the changes. It outlasts restarts, and is dropped once they are saved. See [the decision](../decisions/backup-reserve.md).
 A gap remains possible if the reserves are full, or if the log turns over in the ten or fifteen seconds before a follower notices the outage.
 
+The case itself ends in a fork on three nodes with one dead, which is refused like any creation there. With an export in its place it passes.
+
 **Test.** `saver.TestFollowersKeepWhatALeaderThatDiesDuringAnOutageHasNotSaved`.
 
 **Cost.** Every five seconds a node asks its peers about each database that it follows and that has changed. During an outage it reads, seals and writes

@@ -16,4 +16,5 @@ Syncing the leader's pack would not have done: a node that restarts with a full 
 Three real nodes with logs of 32 MiB, killed twice under four writers of 1 MB rows, had 7 gaps before (one run) and none after (two).
 
 **Cost.** In those runs the log turned over each second. The large writes kept their rate, about 25 a second, but a small neighbour had a third of its writes refused as overloaded, where it had none.
-A log that holds half a minute of writes is not pressed.
+At 9 MB a second, in three alternating runs each, there were 6 gaps in every run before and none after. Then 11 of 1,105 writes were refused, and the neighbour made 95 to 135 in eight seconds, against 99 to 147.
+Logs of the default size were not timed.

@@ -59,7 +59,9 @@ func TestACloneChangesNothingInItsOriginalsArchive(t *testing.T) {
 	spare.wantAccess("acme", good, true)
 	spare.wantAccess("shop", shop, false)
 
-	s.want(0, "", "db revoke acme")
+	for range 8 { // epochs rise by random steps, and this one is to pass the original's
+		s.want(0, "", "db revoke acme")
+	}
 	staging := s.token("acme")
 	spare = spare.destroy()
 	spare.want(0, "needs new tokens", "backup recover --from", first)
