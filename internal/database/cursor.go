@@ -48,16 +48,31 @@ func (m *Manager) OpenSpooled(id string) (io.ReadCloser, int64, error) { return 
 // maySpool needs the cluster's version, since the node that has the client must know what to do.
 func (x *executor) maySpool() bool {
 	c := x.call
-	return (c.Kind == Cursor || c.marked(cursorMark)) && x.m.options.MayStage()
+	return (c.Kind == Cursor || c.marked(cursorMark)) && len(x.spooled) < maxSpooledSteps && x.m.options.MayStage()
+}
+
+// crowds reports whether a step's rows should be spooled, with so many bytes more. The last eighth of the response is left
+// for further steps. Small ones stay there, so a result that fits takes few files.
+func (x *executor) crowds(more int) bool {
+	size, limit := x.out.Len()+more, x.m.options.MaxResultSize
+	return size > limit-limit/8 && size-x.out.Settled() > limit/64
+}
+
+// roomForValue is makeRoom for a value of a row. One that belongs in a file is never whole in memory.
+func (x *executor) roomForValue(size int) error {
+	switch spooling := x.drain != nil; {
+	case x.drained+x.out.Len()+size > x.m.options.MaxResultSize, !spooling && x.crowds(size) && x.maySpool():
+		return errResultTooLarge
+	case spooling:
+		return nil
+	}
+	return x.cover(size)
 }
 
 // rowOrRest writes the current row. If it spools that, it goes on to the last, and says so.
 func (x *executor) rowOrRest(s *sqlite.Stmt, width int) (ended bool, err error) {
-	before, limit := x.out.Len(), x.m.options.MaxResultSize
-	err = x.row(s, width)
-	// The last eighth is left for further steps. Small ones stay there, so a result that fits takes few files.
-	crowds := err == nil && x.out.Len() > limit-limit/8 && x.out.Len()-x.out.Settled() > limit/64
-	if (crowds || err == errResultTooLarge) && len(x.spooled) < maxSpooledSteps && x.maySpool() {
+	before := x.out.Len()
+	if err = x.row(s, width); (err == nil && x.crowds(0) || err == errResultTooLarge) && x.maySpool() {
 		x.out.DropRow(before)
 		return true, x.spoolRest(s, width)
 	}
@@ -95,19 +110,27 @@ func (x *executor) spoolFailed(err error) error {
 // rowsTo writes the current row and all further ones as the entries of a cursor.
 func (x *executor) rowsTo(w io.Writer, s *sqlite.Stmt, width int) (err error) {
 	o, response := &x.m.options, x.out
-	defer func() { x.out, x.setAside = response, 0 }()
+	defer func() { x.out, x.drain, x.drained = response, nil, 0 }()
 	response.Trim()
-	x.out, x.setAside = hrana.Writer{}, response.Len()
+	x.out = hrana.Writer{}
 	x.out.Reset(nil, true)
-	for more := true; more; more, err = s.Next() {
-		if err := x.row(s, width); err != nil {
-			return err
-		}
+	x.drain = func() error {
 		n, err := w.Write(x.out.TakeRows())
 		if x.spooledBytes += int64(n); err != nil || x.spooledBytes > maxSpooled*int64(o.MaxResultSize) {
 			return cmp.Or(x.spoolFailed(err), error(errCursorTooLarge))
 		}
+		x.drained += n
 		x.conn.Excuse(o.MaxCallTime / spooledPerLimit * time.Duration(n) / time.Duration(o.MaxResultSize))
+		return nil
+	}
+	for more := true; more; more, err = s.Next() {
+		x.drained = 0
+		if err := x.row(s, width); err != nil {
+			return err
+		}
+		if err := x.drain(); err != nil {
+			return err
+		}
 	}
 	return err
 }

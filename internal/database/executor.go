@@ -108,7 +108,8 @@ type executor struct {
 	// The call's files of rows, and how much it has written to them: see cursor.go.
 	spooled      []*spool.File
 	spooledBytes int64
-	setAside     int // the size of the response, while out has a row for one of them
+	drain        func() error // moves out to one of them, while that has its rows
+	drained      int          // of the present row
 }
 
 // newExecutor needs mu. The caller removes the executor from m.executors when it is done.

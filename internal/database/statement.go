@@ -102,7 +102,7 @@ func (x *executor) coverResponse() error { return x.cover(0) }
 
 // cover is coverResponse ahead of so many bytes more. The charge stays at its highest, as the buffer does.
 func (x *executor) cover(more int) error {
-	if n := x.setAside + x.out.Len() + more - freeResponse; n > 0 && !x.call.System && !x.conn.Borrow(int64(n)) {
+	if n := x.out.Len() + more - freeResponse; n > 0 && !x.call.System && !x.conn.Borrow(int64(n)) {
 		x.halt = x.conn.Fault()
 		return x.halt
 	}
@@ -311,7 +311,7 @@ func (x *executor) row(s *sqlite.Stmt, width int) error {
 		} else if size > shortText {
 			size = hrana.EscapedSize(v.Bytes)
 		}
-		if err := x.makeRoom(size); err != nil {
+		if err := x.roomForValue(size); err != nil {
 			return err
 		}
 		if v.Type == sqlite.Text && !utf8.Valid(v.Bytes) && !s.IsExplain() { // which shows blobs as text
@@ -324,10 +324,15 @@ func (x *executor) row(s *sqlite.Stmt, width int) error {
 			return &sqlite.Error{Code: "SQLITE_MISMATCH", Message: fmt.Sprintf(
 				"column %.80q of the result is infinite, which this client cannot read; read it with CAST(... AS TEXT)", name)}
 		}
-		x.out.Value(hrana.Value{Type: toHrana[v.Type], Int: v.Int, Float: v.Float, Bytes: v.Bytes})
+		value := hrana.Value{Type: toHrana[v.Type], Int: v.Int, Float: v.Float, Bytes: v.Bytes}
+		if x.drain == nil {
+			x.out.Value(value)
+		} else if err := x.out.ValueInPieces(value, x.drain); err != nil {
+			return err
+		}
 	}
 	x.out.EndRow()
-	if x.out.Len() > x.m.options.MaxResultSize {
+	if x.drained+x.out.Len() > x.m.options.MaxResultSize {
 		return errResultTooLarge
 	}
 	return nil

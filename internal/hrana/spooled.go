@@ -2,8 +2,10 @@ package hrana
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"unicode/utf8"
 )
 
 // A Spooled stands, among the rows of a cursor, for all further rows of their step. Those wait in a file at a node. The
@@ -64,6 +66,37 @@ func Trim(response []byte) []byte {
 func (w *Writer) TakeRows() (rows []byte) {
 	rows, w.buf = w.buf, w.buf[:0]
 	return rows
+}
+
+// valuePiece is how much of a value [Writer.ValueInPieces] encodes at a time. Base64 needs a multiple of three.
+const valuePiece = 48 << 10
+
+// ValueInPieces is Value for a cursor whose rows drain takes as they grow. The value's end is left.
+func (w *Writer) ValueInPieces(v Value, drain func() error) error {
+	if v.Type != Text && v.Type != Blob || len(w.buf)+len(v.Bytes) <= valuePiece {
+		w.Value(v)
+		return nil
+	}
+	const end = `"}`
+	w.Value(Value{Type: v.Type})
+	w.buf = w.buf[:len(w.buf)-len(end)]
+	for rest := v.Bytes; len(rest) > 0; {
+		n := min(len(rest), valuePiece)
+		if v.Type == Blob {
+			w.buf = base64.RawStdEncoding.AppendEncode(w.buf, rest[:n])
+		} else {
+			for n < len(rest) && !utf8.RuneStart(rest[n]) {
+				n++
+			}
+			w.buf = appendEscaped(w.buf, rest[:n])
+		}
+		if err := drain(); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	w.put(end)
+	return nil
 }
 
 // An Entry is a decoded line of a cursor.

@@ -19,7 +19,7 @@ func TestALargePatternBorrowsItsMemory(t *testing.T) {
 		t.Errorf("it does not match, or %d bytes stay lent", node.Entries()[0])
 	}
 	node.Book(1 << 30)
-	run(t, c, `SELECT 'a' REGEXP '^[\w.+-]{1,64}@[\w.-]{1,255}$'`)
+	run(t, c, `SELECT 'a' REGEXP '^[\pL.+-]{1,64}@[\w.-]{1,255}$'`)
 	if err := c.Query(large, nil, nil); err != ErrNoMemory {
 		t.Errorf("without room it got %v", err)
 	}

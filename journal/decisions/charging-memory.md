@@ -21,3 +21,15 @@ The account lends memory before it is taken. But neither a spooled row nor a Web
 | **Grant a step only if the rest of the largest body would fit too** | The banker's algorithm: the last to have grown can always finish. A database that holds under 1 MiB is spared the test |
 
 Only the options in bold, and the reservation, were built.
+
+## Mixes
+
+Nodes of one CPU and 3 GiB, one run each, on a crowded machine. The load had 24 databases with unread and read results of 29 MB, unread cursors, bodies and messages of 30 MB,
+unfinished messages, calls of 199,000 requests, and 30 MB of column names. No node was killed, and nothing stayed lent.
+
+| | Peak, MiB | A neighbour's calls of up to 40 KB |
+|---|---|---|
+| Three nodes, 176 clients, 50 s | 1,428 | 29 of 30 succeeded. One was told that its leader was lost, and three in a row took up to 9 s |
+| One node, 44 clients, writes of 220 MB, and 8,700 sockets that fill their allowances, 70 s | 2,291 | All 279 succeeded |
+
+Those sockets alone took 1,070 MiB that is only measured. Charging their allowances would let a flood of sockets shut out a modest one.

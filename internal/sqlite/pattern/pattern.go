@@ -39,6 +39,8 @@ var (
 type compiled struct {
 	*regexp.Regexp
 	size int
+	// memory is less, since the copies of a class share its characters.
+	memory int
 }
 
 // The cache is emptied when it is full.
@@ -53,7 +55,7 @@ var cache = struct {
 // which a statement keeps for as long as stop has it wait.
 func Match(expr, text string, borrow func(bytes int64) bool, stop func() bool) (bool, error) {
 	c, err := compile(expr)
-	if err != nil || c.size > freeSize && !borrow(int64(c.size)*bytesPerSize) {
+	if err != nil || c.memory > freeSize && !borrow(int64(c.memory)*bytesPerSize) {
 		return false, err
 	}
 	if len(text)*c.size <= stride {
@@ -82,7 +84,8 @@ func compile(expr string) (compiled, error) {
 	} else if err != nil {
 		return c, err
 	}
-	if c.size = overhead + sizeOf(tree, 1); c.size > maxSize {
+	c.size, c.memory = sizeOf(tree, 1)
+	if c.size += overhead; c.size > maxSize {
 		return c, errTooLarge
 	}
 	plain := expr
@@ -126,20 +129,23 @@ func withoutCaptures(expr string) string {
 }
 
 // sizeOf is for an expression that is repeated so many times.
-func sizeOf(tree *syntax.Regexp, copies int) int {
-	size := copies
+func sizeOf(tree *syntax.Regexp, copies int) (size, memory int) {
+	size, memory = copies, copies
 	switch tree.Op {
 	case syntax.OpLiteral:
 		size *= len(tree.Rune)
+		memory = size
 	case syntax.OpCharClass:
 		size *= 1 + len(tree.Rune)/20
+		memory += len(tree.Rune) / 20
 	case syntax.OpRepeat:
 		copies *= max(tree.Min, tree.Max, 1) // the parser keeps that within 1,000
 	}
 	for _, sub := range tree.Sub {
-		size += sizeOf(sub, copies)
+		s, m := sizeOf(sub, copies)
+		size, memory = size+s, memory+m
 	}
-	return size
+	return size, memory
 }
 
 // A stoppable is a text that ends early if it is told to.
