@@ -30,6 +30,8 @@ unfinished messages, calls of 199,000 requests, and 30 MB of column names. No no
 | | Peak, MiB | A neighbour's calls of up to 40 KB |
 |---|---|---|
 | Three nodes, 176 clients, 50 s | 1,428 | 29 of 30 succeeded. One was told that its leader was lost, and three in a row took up to 9 s |
+| The same, with rows encoded in pieces | 1,520 | 92 of 93, likewise, and up to 4 s |
+| The same on 0.1.0 | 1,857 | 22 of 27, and up to 21 s |
 | One node, 44 clients, writes of 220 MB, and 8,700 sockets that fill their allowances, 70 s | 2,291 | All 279 succeeded |
 
 Those sockets alone took 1,070 MiB that is only measured. Charging their allowances would let a flood of sockets shut out a modest one.
