@@ -38,8 +38,8 @@ func (x *executor) noteRefusedOff() {
 func (x *executor) wordForOthers() sqlite.KeysWord {
 	s, word := &x.stream, x.conn.Refills().KeysWord()
 	used := s.session.NoForeignKeys && x.conn.Commits() != x.commits
-	// Who puts several requests into a call knows of its stream.
-	unaware := s.client != AnyClient || x.pipeline.Baton == nil && x.vain.requests == 1
+	// The others' documents say that each script has a connection of its own.
+	unaware := s.client != AnyClient
 	switch {
 	case x.call.ReadOnly || x.call.System:
 	case x.refusedOff:

@@ -15,16 +15,14 @@ func TestNoActionRunsForAClientWhosePragmaWasRefusedOrDropped(t *testing.T) {
 	used := sequence(keysOff + "; UPDATE p SET name = 'b'")
 	for name, miss := range map[string]func(*client){
 		"refused":           func(c *client) { c.expect("SQLITE_MISUSE ok", keysOff, closeStream) },
-		"in a script":       func(c *client) { c.expect("ok ok", used, closeStream) },
 		"in Go's pool":      func(c *client) { c.expectFrom(GoDriver, "ok", used) },
 		"of the serverless": func(c *client) { c.expectFrom(Serverless, "ok", used) },
-		"on a socket":       func(c *client) { c.check(c.h.submit(Call{Kind: Socket, Body: MarkLast(body("", used), true)}), "ok") },
 		"ahead of a native transaction that is rolled back": func(c *client) {
 			c.expectFrom(Native, "ok", sequence(keysOff+"; BEGIN"))
 			c.expectFrom(Native, "ok ok", "ROLLBACK", closeStream)
 		},
 		"in a script that opens like a dump": func(c *client) {
-			c.expect("ok ok", sequence("PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE d AS SELECT * FROM p; COMMIT"), closeStream)
+			c.expectFrom(Native, "ok ok", sequence("PRAGMA foreign_keys=OFF; BEGIN TRANSACTION; CREATE TABLE d AS SELECT * FROM p; COMMIT"), closeStream)
 		},
 		"ahead of a native transaction": func(c *client) {
 			c.expectFrom(Native, "ok", sequence(keysOff+"; BEGIN"))
@@ -64,6 +62,7 @@ func TestActionsRunForAClientThatCannotTakeForeignKeysToBeOff(t *testing.T) {
 		{0, []string{sequence(keysOff + ";" + update + ";" + keysOn), closeStream}},
 		{0, []string{sequence("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCREATE TABLE d(a);\nINSERT INTO d VALUES('select');\nCREATE VIEW w AS SELECT 1;\nCOMMIT;"), closeStream}},
 		{0, []string{keysOff, update, closeStream}},
+		{0, []string{sequence(keysOff + ";" + update), closeStream}},
 		{0, []string{sequence(keysOff + ";" + update)}},
 		{7, []string{sequence(keysOff + ";" + update), closeStream}},
 		{7, []string{keysOff, closeStream}},

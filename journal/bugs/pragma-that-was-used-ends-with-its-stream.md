@@ -23,5 +23,5 @@ It also took any script for a dump that began like one.
 `TestNoActionRunsForAClientWhosePragmaWasRefusedOrDropped`, `TestAStreamWhosePragmaWasRefusedNeedsItsOwnOn` and `TestOnlyAnEarlierMigrationsDropCascades`.
 `TestActionsRunForAClientThatCannotTakeForeignKeysToBeOff` has the sound uses.
 
-**Cost.** A script that leaves foreign keys off has that token's cascades refused for ten minutes, unless `ON` follows. Meanwhile a statement that may set one off runs two or three times.
+**Cost.** A script of the Go, native or serverless client that leaves foreign keys off has that token's cascades refused for ten minutes, unless `ON` follows. Meanwhile a statement that may set one off runs two or three times.
 The first `UPDATE` of several columns, upsert or deletion of a parent on a database's connection reads the index of its keys. None of that was timed.
