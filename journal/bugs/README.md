@@ -6,94 +6,103 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Open**, and so among the [known issues](../../README.md#known-issues)
 
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
-- [A call that never ran is not always told so](call-that-never-ran-is-not-told-so.md)
-- [A call that is sent straight to a leader whose read hangs is never answered](call-to-a-node-whose-reads-hang-is-never-answered.md)
-- [A folder that is carried to another cluster is read under today's rules](carried-migrations-leave-new-databases-empty.md)
 - [A column's name that is not UTF-8 is shown with U+FFFD](column-name-that-is-not-utf8-is-changed.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
-- [The serverless client's later writes join a script that lacks its COMMIT](compat-script-without-commit-swallows-later-writes.md)
-- [A copy of an import without a record gets every migration](copy-of-an-import-gets-every-migration.md)
-- [A crash loses up to a minute of usage](crash-loses-usage.md)
+- [A crash loses the last seconds of usage](crash-loses-usage.md)
+- [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
-- [An erasure leaves the pages of an interrupted upload](erase-leaves-an-unfinished-upload.md)
-- [The file of a creation that failed stays set aside](first-file-of-a-failed-creation-stays-set-aside.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
-- [Staging uses up a key's lifetime](key-expires-while-its-write-stages.md)
+- [A database that 0.1.0 imported before any migration gets them all](import-of-the-last-release-gets-every-migration.md)
 - [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
 - [A `CHECK` from an import or an earlier release can pass a row that breaks it](older-check-sees-a-subtype.md)
 - [Among three, a restart within 10 s of another machine's death waits for an operator](one-dead-machine-of-three-stops-a-restart.md)
-- [A result can pass its limit, and its key's record is then called damaged](oversized-result-is-called-damaged.md)
-- [A power loss after a burst of writes leaves a gap in the backup](power-loss-after-a-burst-leaves-a-gap.md)
-- [A PRAGMA that one call has used is gone for the next](pragma-that-was-used-ends-with-its-stream.md)
 - [Some of SQLite is refused](promise2-parts-of-sqlite-are-refused.md)
 - [A recovery from a bucket that was rolled back exits 0](recovery-from-a-rolled-back-bucket-exits-0.md)
 - [After the loss of all nodes, a recovery lacks the last seconds](recovery-lacks-the-last-seconds.md)
-- [A `REGEXP` with many groups takes memory that is in no account](regexp-groups-take-gigabytes.md)
+- [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
-- [No database can be rescued while a node of another cell is down](rescue-waits-for-an-unrelated-node.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
-- [A node that returns from an abandoned history can undo later changes to the cluster](returning-node-undoes-later-changes.md)
 - [One bad page in each replica stops a database, though every page is sound on two disks](rot-in-three-different-pages-stops-a-database.md)
 - [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
 - [One follower behind a slow link has its database's writes refused](slow-follower-has-writes-refused.md)
-- [Slow downloads of large rows can get a node killed](slow-readers-of-large-rows-kill-a-node.md)
-- [A few slow, small messages make a node drop other tenants' results](slow-small-messages-drop-neighbours-results.md)
-- [Long writes that share a CPU all run out of time](slow-writes-at-once-all-time-out.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
-- [A large write ends snapshots before it has committed](staging-ends-reports.md)
 - [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
-- [A stop exits 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
 - [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
-- [A socket that does not read its cursor's answers can get a node killed](unread-cursor-fetches-kill-a-node.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
-- [With all its databases busy, an overloaded node mostly collects garbage](wide-overload-ends-in-collecting-garbage.md)
 - [The loss of a zone during a move stops the databases that are moving](zone-loss-during-a-move-stops-databases.md)
 
 **Fixed since 0.1.0**
 
 - [The audit log lost lines, and left out what was done](audit-line-omits-what-was-done.md)
 - [A bookmark, or a fork by time, lacked an acknowledged write](bookmark-of-a-deposed-leader-is-stale.md)
+- [A browser's write committed, and its page was told NOT_APPLIED](browsers-repeat-is-told-not-applied.md)
 - [A recovery exited 0 although the bucket had lost a pack with its marker](bucket-loses-its-newest-pack-and-recovery-exits-0.md)
+- [A call that never ran was not always told so](call-that-never-ran-is-not-told-so.md)
+- [A call that was sent straight to a leader whose read hung was never answered](call-to-a-node-whose-reads-hang-is-never-answered.md)
 - [A cancelled transaction committed](cancelled-transaction-runs-again.md)
+- [A folder that was carried to another cluster was read under today's rules](carried-migrations-leave-new-databases-empty.md)
+- [A clone could erase from its original's archive, lock it, and revive its tokens](clone-changes-its-originals-archive.md)
+- [After a move to another bucket, each revocation said that it was not in the backup](closed-former-bucket-warns-on-every-revocation.md)
 - [COMMIT went on without a call that the node could not read](commit-after-a-failed-call-commits-half.md)
 - [COMMIT and ROLLBACK answered for another transaction](commit-answers-for-the-transaction-before.md)
+- [The serverless client's later writes joined a script that lacked its COMMIT](compat-script-without-commit-swallows-later-writes.md)
 - [`node confirm` admitted a directory that the node knew to be a copy](confirmed-old-disk-loses-writes.md)
 - [The console acted twice, or on something else than it showed](console-applies-one-write-twice.md)
+- [A copy of an import without a record got every migration](copy-of-an-import-gets-every-migration.md)
 - [A large cursor lost rows](cursor-cut-behind-nginx-reads-as-complete.md)
 - [A dump that was cut between two statements imported in part](cut-dump-imports-as-whole.md)
 - [Nodes behind a cut took revoked tokens](cut-off-pair-takes-writes-from-a-revoked-token.md)
 - [A damaged log raised no alert](damaged-log-raises-no-alert.md)
+- [One damaged section cost a recovery up to an hour of sound changes](damaged-section-costs-its-whole-log.md)
 - [A database was served before its migrations had run](database-is-served-before-its-migrations.md)
 - [A deletion destroyed what was not saved, and a restart forgot it](deletion-destroys-unsaved-writes.md)
+- [A plain deletion raised alarms](deletion-puts-the-status-at-risk.md)
 - [The demo took more disk than the README said](demo-takes-more-disk-than-stated.md)
 - [A drill blamed the backup for what a tenant's own SQL had done](drill-fails-a-faithful-copy.md)
 - [Erased and expired databases left objects, and one bad mark hid all deletions](erase-is-overtaken-by-an-upload.md)
+- [An erasure leaves the pages of an interrupted upload](erase-leaves-an-unfinished-upload.md)
 - [A token that had ended went on acting](expired-token-goes-on-writing.md)
 - [An export held deleted rows in a key's result](export-holds-deleted-rows-in-a-keys-result.md)
 - [`backup export` refused the latest state just after a leader was killed](export-meets-a-hole-that-is-being-mended.md)
 - [An export that had lost its last page imported unchecked](export-without-its-last-page-imports-unchecked.md)
 - [A script that failed did not say that it had committed its first statements](failed-batch-is-half-committed-and-does-not-say-so.md)
 - [Some failed syncs did not end in exit code 74](failed-sync-of-usage-exits-0.md)
+- [A fast clock hid the loss of a pack](fast-clock-hides-a-lost-pack.md)
 - [Age alone decided whose packs a steward regrouped](fast-steward-takes-live-nodes-packs.md)
+- [The file of a creation that failed stayed set aside](first-file-of-a-failed-creation-stays-set-aside.md)
 - [Beside an FTS4 index, a posting's lines were stored under entry 0](fts4-zeroes-last-insert-rowid.md)
+- [After a node's death, a sound Go program's statement got SQLITE_MISUSE](go-pool-gets-misuse-after-a-restart.md)
 - [The Go driver's WebSocket doubled and lost writes](go-socket-repeats-a-write-that-a-paused-node-holds.md)
+- [Going back to 0.1.0 purged the only copies of a deleted database](going-back-destroys-unsaved-remains.md)
+- [A change of leader made the backup `behind` for a moment](handover-is-called-behind.md)
 - [A harmless view slowed every statement](harmless-view-slows-every-statement.md)
+- [Status said "Healthy" just after writes were refused for room](healthy-after-a-refusal-for-room.md)
+- [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
 - [The import of a folder left out dumps and holds](import-of-a-folder-leaves-out-its-dumps.md)
+- [An import started a migration after its withdrawal](import-starts-a-migration-after-its-withdrawal.md)
 - [A database that was imported before the cluster had migrations got them all again](imported-database-gets-its-migrations-again.md)
+- [An imported file's trigger ran without a limit of time](imports-trigger-runs-without-a-time-limit.md)
 - [A new node split off a cell that was mostly dead nodes](join-splits-off-a-cell-of-dead-nodes.md)
 - [A join with USING read deleted rows](join-using-reads-deleted-rows.md)
+- [Staging used up a key's lifetime](key-expires-while-its-write-stages.md)
+- [A killed node that then lost its disk left usage unmarked](killed-node-passes-for-stopped-in-usage.md)
 - [Later writes joined a transaction that their client had left](knex-writes-after-a-failed-commit-are-lost.md)
 - [A large write waited for a bucket that its node had never reached](large-write-waits-for-the-bucket.md)
+- [A fork that was held up made a database under a name that had been deleted meanwhile](late-fork-revives-a-deleted-name.md)
+- [A file system that told of a lack of space only at the sync ended the node](late-lack-of-space-ends-the-node.md)
 - [Restores and forks went by the name alone](late-restore-overwrites-a-namesake.md)
 - [An upload that landed late made idle databases unrestorable](late-upload-makes-idle-databases-unrestorable.md)
+- [A leader that alone cannot reach the bucket has no second holder](leader-cut-off-from-the-bucket-has-no-second-holder.md)
 - [The ledger example posted another amount than it was given](ledger-example-changes-an-amount.md)
+- [Databases that had been left alone got a migration without a trial](left-alone-fleet-gets-no-trial.md)
 - [Seven faults in the first fixes to migrations and dumps](legacy-rename-commits-orphans.md)
 - [While names changed cells, a list left a part of the directory out](list-calls-a-splitting-cell-down.md)
 - [Nodes that were named as lost went on acknowledging writes](lost-nodes-acknowledge-writes-after-a-rescue.md)
+- [Calls and replies between nodes, and copies of calls, were in no account](memory-between-nodes-is-in-no-account.md)
 - [`flotilla migrate` ran files that their tool would not, and left out others](migrate-runs-a-file-that-drizzle-does-not-list.md)
 - [An undo half ran under an unknown mark, and a mark was cut out of a string](migrate-runs-an-undo-half-in-another-spelling.md)
 - [A migration ran on 16 databases at once, and listed them all as failed for time](migration-times-itself-out.md)
@@ -105,34 +114,49 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A node that joined while the bucket was away spooled nothing](node-that-joins-in-an-outage-spools-nothing.md)
 - [An object that had once been missing was never used again](object-that-was-missing-once-is-disowned.md)
 - [The scope observe saw tenants' values](observe-reads-rows-in-migration-failures.md)
+- [During an upgrade, a node of 0.1.0 migrated an import that was to be left alone](old-coordinator-migrates-an-import.md)
+- [During an upgrade, a new node left a BEGIN to a leader that left it to the node](old-leader-takes-a-sockets-lone-begin.md)
 - [A 404 was believed from a gateway, and not from a deletion](one-bare-404-drops-a-pack-from-a-recovery.md)
 - [One flipped bit in a log set all of a node's replicas aside](one-bit-in-a-log-sets-all-replicas-aside.md)
 - [One restore was made twice](one-restore-is-made-twice.md)
 - [One token could take all of a node's connections](one-token-takes-all-connections.md)
 - [One write under a fast clock spoiled restores by time](one-write-under-a-fast-clock-spoils-restores-by-time.md)
 - [Removing a healthy node marked usage as incomplete](orderly-removal-marks-usage-incomplete.md)
+- [A result could pass its limit, and its key's record was then called damaged](oversized-result-is-called-damaged.md)
+- [A panic in the scheduler or the router hung a node whose log was not read](panic-hangs-behind-a-stalled-reader.md)
 - [A paused leader dated its last write after its successor's](paused-leader-dates-a-write-late.md)
 - [A paused node of another cell kept a database from being undeleted](paused-node-of-another-cell-blocks-undelete.md)
 - [A piped dump lost tables, or left half of itself behind](piped-dump-leaves-data-out.md)
+- [A power loss after a burst of writes leaves a gap in the backup](power-loss-after-a-burst-leaves-a-gap.md)
+- [A PRAGMA that one call had used was gone for the next](pragma-that-was-used-ends-with-its-stream.md)
 - [A provision token could not import a directory](provision-cannot-import-a-directory.md)
 - [A purge deleted the last sound copy](purge-deletes-the-last-sound-copy.md)
+- [A query that commits could fail with "the statement is a long one"](query-that-commits-is-called-long.md)
 - [Statements behind a refused BEGIN committed one by one](queued-begin-commits-half.md)
 - [A repeated recovery called other data recovered](recovery-after-a-rehearsal-keeps-the-rehearsal.md)
 - [A recovery revived tokens, and an undelete lifted a suspension](recovery-forgets-a-revocation-after-an-undelete.md)
 - [A recovery ran a withdrawn migration again](recovery-reruns-a-withdrawn-migration.md)
 - [A lost PRAGMA foreign_keys = OFF let a refill empty child tables](refill-after-a-missed-pragma-empties-children.md)
 - [A large write that was refused left a follower's disk full](refused-write-leaves-a-follower-full.md)
+- [A `REGEXP` with many groups took memory that was in no account](regexp-groups-take-gigabytes.md)
 - [`backup rekey` locked the archive on a store that answers 403 for a missing object](rekey-locks-out-credentials-for-one-prefix.md)
+- [A cursor that came through a third node lost its rows after two minutes](relay-ends-a-paused-cursor.md)
 - [`node remove` discarded the changes that waited in the node's spool](removal-discards-the-spool.md)
 - [A socket that had renewed its token lost its cursor](renewed-token-loses-its-cursor.md)
+- [A recovery after a rehearsal ran a withdrawn migration](repeated-recovery-runs-a-withdrawn-migration.md)
 - [After two restores, replicas differed unnoticed, and the last copy of a write was destroyed](replicas-differ-unnoticed-after-two-restores.md)
 - [The backup confused databases that had had the same name](rescue-deletes-a-live-namesake.md)
 - [A rescue dropped the databases that only the backup had](rescue-of-a-lost-cell-ignores-the-backup.md)
 - [A rescue dropped all that the backup had, for one damaged pack](rescue-passes-over-a-backup-with-one-bad-pack.md)
 - [A rescue passed over two copies with every write, because their disks were marked as forked](rescue-prefers-a-stale-replica-to-its-own-history.md)
 - [A rescue returned to a history that had been given up, or obeyed its deletions](rescue-prefers-an-abandoned-history.md)
+- [No database could be rescued while a node of another cell was down](rescue-waits-for-an-unrelated-node.md)
 - [A restart with a slow clock ended the cluster's backup](restart-with-a-slow-clock-ends-the-backup.md)
 - [A whole cell that restarted without the root refused sign-ups](restarted-cell-refuses-sign-ups.md)
+- [A restore or fork outlived its token](restore-outlives-its-token.md)
+- [A restore took back writes that the store had lost, so that they were nowhere](restore-takes-back-writes-that-the-store-has-lost.md)
+- [A state from before `--applied-through` got the adopted migrations again](restore-to-before-adoption-repeats-migrations.md)
+- [A node that returned from an abandoned history undid later changes to the cluster](returning-node-undoes-later-changes.md)
 - [A node that returned from an abandoned history undid revocations, and turned the backup off](returning-node-undoes-later-revocations.md)
 - [After confirmations in two histories, both sides set their replicas aside](rival-confirmations-retire-both-sides.md)
 - [After the bucket was rolled back, status said ok of writes that could not be restored](rolled-back-bucket-goes-unnoticed.md)
@@ -140,9 +164,16 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Rot in a database's last entry set all of a node's replicas aside](rot-in-a-last-entry-sets-all-replicas-aside.md)
 - [One flipped bit in a temporary file reached all three replicas](rot-in-a-temporary-file-changes-all-replicas.md)
 - [One bad file in the spool cost the backup sound changes](rotten-spool-file-destroys-a-sound-pack.md)
+- [Rows committed behind a BEGIN whose text was never stored](rows-behind-an-unstored-begin-commit.md)
 - [A salvage chose an abandoned history, a deleted database or a stale copy, and exited 0](salvage-prefers-a-history-that-was-given-up.md)
 - [A transaction on a stream that closes was acknowledged, and rolled back](script-without-commit-is-acknowledged-and-lost.md)
+- [A script that was started over during a failover left its stream refusing](serverless-start-over-is-refused-for-good.md)
+- [The shell's next transaction joined one whose COMMIT had not run](shell-joins-a-transaction-whose-commit-never-ran.md)
 - [At a terminal without a width, the shell dropped part of a paste](shell-without-a-width-drops-pasted-lines.md)
+- [The simulation of the control plane hung now and then](simulation-hangs-on-a-mutex.md)
+- [Slow downloads of large rows got a node killed](slow-readers-of-large-rows-kill-a-node.md)
+- [A few slow, small messages made a node drop other tenants' results](slow-small-messages-drop-neighbours-results.md)
+- [Long writes that shared a CPU all ran out of time](slow-writes-at-once-all-time-out.md)
 - [A small log filled up for good with its replicas' own records](small-log-is-full-for-good.md)
 - [`PRAGMA max_page_count` showed no limit on a snapshot](snapshot-shows-no-size-limit.md)
 - [With two sound replicas running, only a rescue ended an outage](sound-majority-needs-accept-data-loss.md)
@@ -150,14 +181,22 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Each restart during an outage gave the spool another eighth of the disk](spool-grows-with-each-restart.md)
 - [A failed sync in the backup's spool did not reach the node](spool-hides-a-failed-sync.md)
 - [`flotilla sql --all` failed for a result over 32 MiB](sql-all-has-no-cursor.md)
+- [A large write ended snapshots before it had committed](staging-ends-reports.md)
+- [A stop exited 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
 - [A stop exited 0 beside files that nobody had judged](stop-exits-0-beside-an-unjudged-file.md)
 - [A healthy node's stop exited 75, for a write that came after its signal](stop-exits-75-for-a-write-after-its-signal.md)
 - [A stop on a full disk never ended](stop-on-a-full-disk-never-ends.md)
+- [Three ways in which a store was misread](store-is-misread.md)
 - [A store that had hung since a node's start held its moves and repairs for over a minute](store-that-hangs-from-the-start-holds-moves.md)
 - [A row was committed that broke its table's `CHECK`](stored-row-breaks-its-check.md)
+- [A test of status failed once, since it counted a cell's databases by their leaders](test-counts-a-cell-by-its-leaders.md)
 - [A test of backup failed now and then, on a folder that was being deleted](test-walks-a-folder-that-is-deleted.md)
+- [Three databases could take all of a node's connections](three-databases-take-all-connections.md)
 - [A rehearsal's token opened the real cluster](token-of-one-cluster-opens-another.md)
+- [An undelete was refused for good while the nodes were still saving its last state](undelete-is-refused-while-its-copies-are-saved.md)
+- [An undo passed over the databases that had been rescued since their restore](undo-passes-over-rescued-databases.md)
 - [A migration ran or skipped a foreign key's action without having asked for that](unmarked-file-of-another-tool-cascades.md)
+- [A socket that did not read its cursor's answers got a node killed](unread-cursor-fetches-kill-a-node.md)
 - [A bad sector in the log kept a node from starting](unreadable-log-sector-keeps-a-node-down.md)
 - [An unusable certificate replaced a good one](unusable-certificate-replaces-a-good-one.md)
 - [An index that the upgrade could not repair went on answering](upgrade-serves-an-index-that-it-cannot-repair.md)
@@ -165,6 +204,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A value that spelled a shadow table was refused beside USING](value-beside-using-is-refused.md)
 - [After a move between cells, a verification passed a database that could not be restored](verify-skips-the-former-cells-packs.md)
 - [A browser's own repeat applied a write twice](web-client-applies-one-write-twice.md)
+- [With all its databases busy, an overloaded node mostly collected garbage](wide-overload-ends-in-collecting-garbage.md)
 
 **Fixed in 0.1.0**
 
@@ -176,7 +216,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A connection that its client had reset killed the node](reset-connection-kills-its-node.md)
 - [Usage missed calls at a change of leader, a move or a removal](usage-misses-calls.md)
 - [A cancelled call ran again at the next leader](cancelled-call-runs-again.md)
-- [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](full-disk-ends-snapshots-of-a-large-removed-replica.md)
 - [A read with one slow function holds up its database's writes for 30 s](slow-function-holds-up-writers.md)
 - [A short read that is starved waits a minute, and is then told to do less](starved-read-is-called-too-long.md)
