@@ -41,6 +41,8 @@ const (
 	MembershipWithTerms      = 5
 	MembershipWithOrigin     = 6
 	MembershipWithSuspension = 7
+	// MembershipWithSwap is a joint one, which needs Third.
+	MembershipWithSwap = 8
 	// KeyRow and KeySummary begin the two kinds of row in a database's table of idempotency keys.
 	// UndatedKeyRow is what KeyRow was before it had the time of day, and ErasedKeyRow what an
 	// export leaves of either once its result has expired.

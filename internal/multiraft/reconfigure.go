@@ -63,7 +63,8 @@ func (n *node) mention(c *Config, count int) {
 
 // reconcile takes the next step from the members that a group has to those that it wants, and
 // reports whether it should be asked again soon. A move adds a learner, promotes it once it is
-// level, demotes the old voter, and only then removes it. A member that is gone for good is no use
+// level, demotes the old voter, and only then removes it. Where it can, it does the middle two at once: see swap.go.
+// A member that is gone for good is no use
 // to anyone, and goes first. A voter whose node runs on another disk stays until its replacement is
 // level, because its own disk may yet come back.
 //
@@ -78,13 +79,20 @@ func (l *leader) reconcile() bool {
 	if !l.established() || g.log.Applied() < l.lastConfig || l.transferring() {
 		return true
 	}
+	if g.config.Joint() {
+		l.endSwap()
+		return true
+	}
 	next := g.config.Clone()
 	kind, replica := l.nextChange(&next)
-	if replica == 0 {
-		return false
+	if next.Joint() {
+		l.beginSwap(next)
+		return true
+	} else if replica == 0 {
+		return l.swap.levelAt != 0
 	}
-	if next.Voters() < g.config.Voters() && !g.config.System() && g.log.AwaitsRelease(min(g.config.Index, g.file.Changed())) {
-		return true // the newcomer's log begins after changes that the old voter's may have to keep
+	if next.Voters() < g.config.Voters() && g.keepsChanges(g.config.Index) {
+		return true
 	}
 	if kind == pb.ConfChangeRemoveNode {
 		if m := g.members.find(replica); m.absent && !m.Learner && !l.hasQuorumWithout(m) {
@@ -93,8 +101,18 @@ func (l *leader) reconcile() bool {
 		next.Members = slices.DeleteFunc(next.Members,
 			func(m Member) bool { return m.Replica == replica })
 	}
-	l.proposeConfig(next, kind, replica, func(error) {})
+	l.proposeConfig(next, singleChange(kind, replica), func(error) {})
 	return true
+}
+
+// keepsChanges reports whether an old voter's log may have to keep changes that a newcomer's lacks, if that
+// begins by an entry.
+func (g *group) keepsChanges(index uint64) bool {
+	return !g.config.System() && g.log.AwaitsRelease(min(index, g.file.Changed()))
+}
+
+func singleChange(kind pb.ConfChangeType, replica uint64) *pb.ConfChangeV2 {
+	return &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: &kind, NodeId: &replica}}}
 }
 
 // hasQuorumWithout reports whether a majority has answered since a voter was found absent, and asks
@@ -112,7 +130,7 @@ func (l *leader) hasQuorumWithout(m *member) bool {
 	return m.check <= l.checks.confirmed
 }
 
-// nextChange picks a change and, unless it is a removal, makes it in next.
+// nextChange picks a change and, unless it is a removal, makes it in next. It returns none for a swap.
 func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 	g := l.g
 	var level, spare *member
@@ -124,8 +142,8 @@ func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 	working := map[uint64]bool{g.replica: true}
 	l.eachFollower(func(m *member, progress tracker.Progress) {
 		working[m.Replica] = m.present() && !m.damaged && progress.Match > 0 &&
-			progress.Match+1 >= g.log.FirstInMemory()
-		if m.Learner && working[m.Replica] && progress.Match >= l.givenUp {
+			progress.Match+1 >= g.log.FirstInMemory() && (!m.Learner || progress.Match >= l.givenUp)
+		if m.Learner && working[m.Replica] {
 			level = m
 		}
 		if !m.Learner && !g.wants(m.Node) && (spare == nil || !working[m.Replica]) {
@@ -137,6 +155,11 @@ func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 			!g.wants(m.Node) && (level != nil || g.surplus())) {
 			return pb.ConfChangeRemoveNode, m.Replica
 		}
+	}
+	if ready, wait := l.planSwap(next, working); ready {
+		return 0, 0
+	} else if wait {
+		level = nil
 	}
 	if spare != nil && g.surplus() {
 		staying := 0
@@ -167,15 +190,12 @@ func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 	return 0, 0
 }
 
-// proposeConfig proposes next, which is the current configuration changed as kind says. The entry
+// proposeConfig proposes next, which is the current configuration after a change. The entry
 // carries all of it, with the Index of its predecessor.
-func (l *leader) proposeConfig(next Config, kind pb.ConfChangeType, replica uint64, done func(error)) {
+func (l *leader) proposeConfig(next Config, change *pb.ConfChangeV2, done func(error)) {
 	next.Terms = nil
-	err := l.g.raft.ProposeConfChange(&pb.ConfChangeV2{
-		Changes: []*pb.ConfChangeSingle{{Type: &kind, NodeId: &replica}},
-		Context: next.Append(nil),
-	})
-	if err != nil {
+	change.Context, l.swap.levelAt = next.Append(nil), 0
+	if err := l.g.raft.ProposeConfChange(change); err != nil {
 		done(&NotLeaderError{})
 		return
 	}
@@ -268,7 +288,7 @@ func (l *leader) amend(change func(*Config), done func(error)) {
 		l.deleting = true
 	}
 	index := l.last + 1
-	l.proposeConfig(next, pb.ConfChangeUpdateNode, 0, func(err error) {
+	l.proposeConfig(next, singleChange(pb.ConfChangeUpdateNode, 0), func(err error) {
 		if err != nil || g.lead == nil {
 			l.deleting = l.deleting && l.lastConfig >= index // unless Raft has not taken it
 			done(err)

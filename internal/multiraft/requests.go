@@ -124,7 +124,7 @@ func (rs *requests) met(r request) bool {
 	case needLead:
 		return true
 	case needConfig:
-		return applied >= g.lead.lastConfig
+		return applied >= g.lead.lastConfig && !g.config.Joint()
 	case needCopy, needFile:
 		met = g.file.Readable(applied)
 	case needHead:

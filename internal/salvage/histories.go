@@ -17,6 +17,8 @@ type Membership struct {
 	Replica uint64 `json:"replica"`
 	// Voters has the node of each voting replica.
 	Voters map[uint64]string `json:"voters,omitempty"`
+	// Swaps has those of them that are being swapped for others.
+	Swaps map[uint64]membership.Swap `json:"swaps,omitempty"`
 	// Terms are those that began in its committed entries, of which Commit and CommitTerm name the last.
 	Terms      []membership.TermStart `json:"terms,omitempty"`
 	Commit     uint64                 `json:"commit"`
@@ -25,10 +27,13 @@ type Membership struct {
 
 // membership takes the voters from one of the replica's configurations.
 func (r replica) membership(config membership.Config) Membership {
-	m := Membership{Replica: r.base.Replica, Voters: map[uint64]string{}, Commit: r.committed()}
+	m := Membership{Replica: r.base.Replica, Voters: map[uint64]string{}, Swaps: map[uint64]membership.Swap{}, Commit: r.committed()}
 	for _, member := range config.Members {
 		if !member.Learner {
 			m.Voters[member.Replica] = member.Node
+		}
+		if member.Swap != membership.Staying {
+			m.Swaps[member.Replica] = member.Swap
 		}
 	}
 	var starts []membership.TermStart
@@ -84,14 +89,17 @@ func (c *Copy) tip() membership.Tip {
 // checkMajority returns an error if the voters of which there is no sound copy may have committed a write alone.
 func checkMajority(best candidate, all []candidate) error {
 	var missing []string
+	var voters, absent membership.Votes
 	for replica, node := range best.Membership.Voters {
+		voters.Add(best.Membership.Swaps[replica])
 		if !slices.ContainsFunc(all, func(c candidate) bool {
 			return c.Group == best.Group && c.Membership.Replica == replica && c.Sound() && !c.Forked
 		}) {
 			missing = append(missing, node)
+			absent.Add(best.Membership.Swaps[replica])
 		}
 	}
-	if 2*len(missing) <= len(best.Membership.Voters) {
+	if !absent.CarryEither(voters) {
 		return nil
 	}
 	slices.Sort(missing)

@@ -167,22 +167,6 @@ func TestReplicasWithDifferentBadPagesMendEachOther(t *testing.T) {
 	}))
 }
 
-// c and d stand for one zone, which fails while d takes c's place.
-func TestAZoneMayFailDuringAMove(t *testing.T) {
-	knownbug.Expect(t, "zone-loss-during-a-move-stops-databases", breachAmong(t, 5, func(s *scene) error {
-		d := s.nodes[3]
-		s.move(s.a, s.a, s.b, d)
-		s.until("d to vote", func() bool {
-			config := s.status(s.a).Config
-			m := config.MemberAt(d.name)
-			return m != nil && !m.Learner
-		})
-		s.c.crash(true)
-		d.crash(true)
-		return breach(!s.written(s.db), "two zones of three take no write")
-	}))
-}
-
 func TestASlowReplicaCostsNoWrites(t *testing.T) {
 	knownbug.Expect(t, "slow-follower-has-writes-refused", firstBreach(t, func(s *scene) error {
 		s.copyUnderWrites(30*time.Second, func() bool { return s.a.holdsWrites() || s.placed(s.db) })

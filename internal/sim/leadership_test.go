@@ -11,6 +11,7 @@ import (
 // over to each other.
 func TestVotersThatAreToLeaveDoNotHandOverToEachOther(t *testing.T) {
 	perform(t, func(s *scene) {
+		s.changeSingly()
 		s.addNode("e")
 		s.c.crash(false)
 		s.turnLogOver(s.db)

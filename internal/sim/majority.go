@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // A group that has been hurt or doomed is judged by what is left of it. While that is a majority of
@@ -15,7 +16,7 @@ import (
 // hasSoundMajority reports whether that is left without a node, which may be nil.
 func (w *world) hasSoundMajority(db *database, without *node) bool {
 	config := w.latestConfig(db)
-	var voters int
+	voters := map[uint64]bool{}
 	var hasFile bool
 	var inSoundFile, inRuinedFile uint64
 	for _, n := range w.nodes {
@@ -32,12 +33,12 @@ func (w *world) hasSoundMajority(db *database, without *node) bool {
 			n == without || n.forgetful || n.hasBroken(db, s.Replica) {
 			continue
 		}
-		if voters++; !ruined {
+		if voters[s.Replica] = true; !ruined {
 			hasFile, inSoundFile = true, max(inSoundFile, s.Applied)
 		}
 	}
 	// What a file had taken in before it was ruined may be in no log any more.
-	return voters > config.Voters()/2 && hasFile && inSoundFile >= inRuinedFile
+	return config.Quorum(func(m multiraft.Member) bool { return voters[m.Replica] }) && hasFile && inSoundFile >= inRuinedFile
 }
 
 // awaitSoundMajority requires a write of a group for as long as it has a sound majority, and reports

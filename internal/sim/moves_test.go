@@ -87,6 +87,7 @@ func (s *scene) splitKnowledge() {
 // d cannot win, and b will not stand while it counts on c.
 func TestLosingCandidateTellsOfTheCommit(t *testing.T) {
 	performAmongFive(t, func(s *scene) {
+		s.changeSingly()
 		s.splitKnowledge()
 		s.a.crash(false)
 		s.c.crash(false)

@@ -36,13 +36,10 @@ func (p *process) heardQuorum(q inquiry) bool {
 	if s, ok := p.engine.Status(q.db.id); w.outcomesOnly || !ok || s.Config.Index != q.config.Index {
 		return true
 	}
-	heard := 0
-	for _, m := range q.config.Members {
-		if peer := w.node(m.Node); !m.Learner && (peer == n || w.link(peer, n).echo >= q.at) {
-			heard++
-		}
-	}
-	return heard > q.config.Voters()/2
+	return q.config.Quorum(func(m multiraft.Member) bool {
+		peer := w.node(m.Node)
+		return peer == n || w.link(peer, n).echo >= q.at
+	})
 }
 
 func (p *process) noteReceived(frame *wire.Frame) {

@@ -1,15 +1,19 @@
-# The loss of a zone during a move stops the databases that are moving
+# The loss of a zone during a move stopped the databases that were moving
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of the operator's tools.
 
 **How it showed.** One zone of three was killed during a drain. Eight databases of 300 had no majority until it returned.
 
-**Cause.** A move promotes the newcomer and then demotes the old voter, and four voters in three zones have two in one. The other order leaves two voters, which is no better. Where several replicas move,
-the voter to demote is chosen without regard to zones, so one zone can even be a majority for a while.
+**Cause.** A move promoted the newcomer and then demoted the old voter, and four voters in three zones have two in one. The other order leaves two voters, which is no better. Where several replicas moved,
+the voter to demote was chosen without regard to zones, so one zone could even be a majority for a while.
 
-**What is left to try.** Wait until all newcomers are level, and then swap the whole set in one joint change. Both sets outlast any zone, so the engine need not know of zones.
-It takes a new format of configuration, and two majorities wherever one is counted now.
+**Fix.** At cluster version 3 a move waits until all its newcomers are level, and swaps them in by one of Raft's joint configurations (`multiraft/swap.go`). Both sets outlast any zone, so the engine need not know of zones.
+The engine, status, rescues, removals and salvage count both majorities (`membership/swap.go`). Raft takes no other change of configuration meanwhile, so changes of settings wait, and the leader ends the swap at once.
 
-**Test.** `sim.TestAZoneMayFailDuringAMove`.
+Voters still change one at a time if one has lost its disk, or if one is away or damaged while not all newcomers are ready: that group needs its next voter more.
+
+**Test.** `sim.TestAZoneMayFailDuringAMove`, `sim.TestAChangeOfSettingsWaitsForASwap`, `membership.TestAJointConfigurationNeedsBothMajorities`. Three random seeds in four now run with swaps.
+
+**Cost.** A new format of configuration. No replica of a move counts until all are copied. If the leader is leaving and has an open transaction, a change of settings can wait up to 4 s.

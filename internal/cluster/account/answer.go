@@ -6,6 +6,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // Question asks a node about its replicas.
@@ -105,7 +106,7 @@ func (l Local) describe(s *multiraft.Status, withVoters bool) health.Replica {
 	}
 	for _, m := range s.Config.Members {
 		if withVoters && !m.Learner {
-			r.Voters = append(r.Voters, health.Voter{Node: m.Node, Fault: l.fault(s, m.Node)})
+			r.Voters = append(r.Voters, health.Voter{Node: m.Node, Fault: l.fault(s, m.Node), Swap: m.Swap})
 		}
 	}
 	r.OneZone = l.zoned && withVoters && l.needOneZone(r.Voters)
@@ -115,7 +116,7 @@ func (l Local) describe(s *multiraft.Status, withVoters bool) health.Replica {
 func (l Local) needOneZone(voters []health.Voter) bool {
 	zones := make([]string, 0, 8) // which stays off the heap
 	for _, v := range voters {
-		if n := l.Topology.Node(v.Node); n != nil {
+		if n := l.Topology.Node(v.Node); n != nil && v.Swap != membership.Outgoing {
 			zones = append(zones, n.Zone)
 		}
 	}

@@ -9,6 +9,8 @@ package health
 import (
 	"cmp"
 	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // State is the verdict on a database or a cluster.
@@ -72,7 +74,8 @@ const (
 // Voter is a voting member of a group, as another replica sees it.
 type Voter struct {
 	Node  string
-	Fault Fault `json:",omitempty"`
+	Fault Fault           `json:",omitempty"`
+	Swap  membership.Swap `json:",omitempty"`
 }
 
 // Replica is what a node says of its replica of a database.
@@ -99,18 +102,16 @@ func (r *Replica) Believed(copies int) Condition {
 	for _, v := range r.Voters {
 		count[v.Fault]++
 	}
-	majority, sound := len(r.Voters)/2+1, count[Sound]
-	acknowledging := sound + count[Damaged]
 	switch {
 	case len(r.Voters) == 0:
 		return Leaderless
-	case len(r.Voters)-count[Absent] < majority:
+	case !r.quorumWithout(Absent):
 		return NoMajority
-	case acknowledging+count[Behind] < majority:
+	case !r.quorumWithout(Absent, LowOnSpace):
 		return NoRoom
-	case sound == 0 && count[Damaged] > 0:
+	case count[Sound] == 0 && count[Damaged] > 0:
 		return AllDamaged
-	case acknowledging < majority:
+	case !r.quorumWithout(Absent, LowOnSpace, Behind):
 		return CatchingUp
 	case count[Absent] > 0 || len(r.Voters) < copies:
 		return Short
@@ -126,6 +127,17 @@ func (r *Replica) Believed(copies int) Condition {
 		return OneZone
 	}
 	return Fine
+}
+
+// quorumWithout reports whether the voters that have none of some faults are a majority.
+func (r *Replica) quorumWithout(faults ...Fault) bool {
+	var all, votes membership.Votes
+	for _, v := range r.Voters {
+		if all.Add(v.Swap); !slices.Contains(faults, v.Fault) {
+			votes.Add(v.Swap)
+		}
+	}
+	return votes.Carry(all)
 }
 
 // Judge returns the condition of a database from all of its replicas that answered, of which there

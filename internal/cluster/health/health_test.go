@@ -11,7 +11,7 @@ import (
 func leader(faults ...Fault) Replica {
 	r := Replica{Node: "n1", Group: 7, Term: 2, Leading: true}
 	for i, f := range faults {
-		r.Voters = append(r.Voters, Voter{fmt.Sprint("n", i+1), f})
+		r.Voters = append(r.Voters, Voter{Node: fmt.Sprint("n", i+1), Fault: f})
 	}
 	return r
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // Presence is what came of asking a node.
@@ -87,10 +88,10 @@ type Standing struct {
 
 	// Of the voters: those whose replica is there, those of them that are not damaged, and those
 	// whose node is silent.
-	voters, present, sound, silent int
+	voters, present, sound, silent membership.Votes
 	// disclaimed counts those whose node has forgotten nothing, and yet has no such replica.
 	// untold counts those whose node vouches that it never heard of the creation's success.
-	disclaimed, untold int
+	disclaimed, untold membership.Votes
 }
 
 // Standing sums up a group. Hinted is where the directory has it, which may be newer than any copy
@@ -126,44 +127,52 @@ func (s *Standing) count(m multiraft.Member, n Node, copies []Copy) {
 	if m.Learner {
 		return
 	}
-	s.voters++
+	s.voters.Add(m.Swap)
 	i := slices.IndexFunc(copies, func(c Copy) bool {
 		return c.Node == m.Node && c.Replica == m.Replica
 	})
 	switch {
 	case i >= 0:
-		s.present++
+		s.present.Add(m.Swap)
 		s.logs = append(s.logs, copies[i])
 		if !copies[i].Damaged {
-			s.sound++
+			s.sound.Add(m.Swap)
 		}
 		if copies[i].Unpublished {
-			s.untold++
+			s.untold.Add(m.Swap)
 		}
 	case same:
-		s.disclaimed++
+		s.disclaimed.Add(m.Swap)
 		if !slices.Contains(s.SetAside, m.Node) {
-			s.untold++
+			s.untold.Add(m.Swap)
 		}
 	case n.Presence == Silent:
-		s.silent++
+		s.silent.Add(m.Swap)
 	}
 }
 
-func (s *Standing) majority(voters int) bool { return 2*voters > s.voters }
+func (s *Standing) majority(votes membership.Votes) bool { return votes.Carry(s.voters) }
+
+// votesOf counts some of the logs.
+func (s *Standing) votesOf(logs []Copy) (votes membership.Votes) {
+	for _, c := range logs {
+		votes.Add(s.Config.Member(c.Replica).Swap)
+	}
+	return votes
+}
 
 // HasMajority reports whether a majority of the voters' replicas are on nodes that answer.
 func (s *Standing) HasMajority() bool { return s.majority(s.present) }
 
 // HasMajorityWithout is HasMajority if the replicas on some nodes do not count.
 func (s *Standing) HasMajorityWithout(nodes []string) bool {
-	return s.majority(len(slices.DeleteFunc(slices.Clone(s.logs), func(c Copy) bool {
+	return s.majority(s.votesOf(slices.DeleteFunc(slices.Clone(s.logs), func(c Copy) bool {
 		return slices.Contains(nodes, c.Node)
 	})))
 }
 
 // Serviceable reports whether the group has a majority, and a sound replica among them.
-func (s *Standing) Serviceable() bool { return s.HasMajority() && s.sound > 0 }
+func (s *Standing) Serviceable() bool { return s.HasMajority() && s.sound != membership.Votes{} }
 
 // SoundAt reports whether a node has a copy that is not damaged.
 func (s *Standing) SoundAt(node string) bool {
@@ -175,16 +184,16 @@ func (s *Standing) SoundAt(node string) bool {
 // write, and so has every log that is as up to date as all of them. There must be at least so many
 // such copies, since a rescued group has one voter at first.
 func (s *Standing) Level(earlier *Standing, least int) bool {
-	level := 0
+	var level []Copy
 	for _, c := range s.logs {
 		if !c.Damaged && !slices.ContainsFunc(earlier.logs, func(other Copy) bool {
 			return cmp.Or(cmp.Compare(c.LastTerm, other.LastTerm),
 				cmp.Compare(c.LastIndex, other.LastIndex)) < 0
 		}) {
-			level++
+			level = append(level, c)
 		}
 	}
-	return s.majority(level) && level >= least
+	return s.majority(s.votesOf(level)) && len(level) >= least
 }
 
 // Published reports whether any copy knows that the group's creation succeeded.

@@ -111,7 +111,7 @@ func (sv *Survey) Count(count *Census, s *multiraft.Status) {
 			count.Moving++
 		}
 	}
-	if voters, up := sv.Voters(s); 2*up <= len(voters) {
+	if !s.Config.Quorum(func(m multiraft.Member) bool { return sv.Holds(s, m.Node) }) {
 		count.Unavailable++
 	}
 }

@@ -66,13 +66,9 @@ func (t *Tenants) Describe(ctx context.Context, name string) (Database, error) {
 
 // majorityAnswers reports whether most of a group's voters have told of their replicas.
 func majorityAnswers(words map[string]remote.Word, group *multiraft.Config) bool {
-	answers := 0
-	for _, w := range words {
-		if m := group.Member(w.Replica); w.Err == nil && m != nil && !m.Learner {
-			answers++
-		}
-	}
-	return 2*answers > group.Voters()
+	return group.Quorum(func(m multiraft.Member) bool {
+		return words[m.Node].Err == nil && words[m.Node].Replica == m.Replica
+	})
 }
 
 // votes reports whether a replica is a voter of its group, and knows it. A node whose volume has come

@@ -21,6 +21,7 @@ type Member struct {
 	// another, the replica is out of reach.
 	Incarnation uint64
 	Learner     bool
+	Swap        Swap `json:",omitempty"`
 }
 
 // Settings are replicated with a group, so that a change binds every later leader at once.
@@ -186,11 +187,18 @@ func (c *Config) Placed() bool {
 // ConfState returns the members as Raft wants them.
 func (c *Config) ConfState() *pb.ConfState {
 	state := pb.EnsureConfState(nil)
+	joint := c.Joint()
 	for _, m := range c.Members {
-		if m.Learner {
+		switch {
+		case m.Learner:
 			state.Learners = append(state.Learners, m.Replica)
-		} else {
+		case m.Swap == Outgoing:
+			state.LearnersNext = append(state.LearnersNext, m.Replica)
+		default:
 			state.Voters = append(state.Voters, m.Replica)
+		}
+		if joint && !m.Learner && m.Swap != Incoming {
+			state.VotersOutgoing = append(state.VotersOutgoing, m.Replica)
 		}
 	}
 	return state
@@ -199,7 +207,9 @@ func (c *Config) ConfState() *pb.ConfState {
 // Append encodes the Config.
 func (c *Config) Append(b []byte) []byte {
 	version := uint64(format.Membership)
-	if c.Settings.SuspensionVersion != 0 {
+	if c.Joint() {
+		version = format.MembershipWithSwap
+	} else if c.Settings.SuspensionVersion != 0 {
 		version = format.MembershipWithSuspension
 	} else if c.Settings.Serial != 0 || c.Settings.Origin != (Origin{}) {
 		version = format.MembershipWithOrigin
@@ -228,13 +238,18 @@ func (c *Config) Append(b []byte) []byte {
 	if s := &c.Settings; version >= format.MembershipWithSuspension {
 		b = codec.AppendUints(b, uint64(s.Suspension), uint64(s.SuspensionVersion))
 	}
+	if version >= format.MembershipWithSwap {
+		for _, m := range c.Members {
+			b = codec.AppendUints(b, uint64(m.Swap))
+		}
+	}
 	return b
 }
 
 // Decode reads what Append wrote.
 func Decode(d *codec.Decoder) Config {
 	version := d.Uint()
-	if version < format.Membership || version > format.MembershipWithSuspension {
+	if version < format.Membership || version > format.MembershipWithSwap {
 		d.Fail(codec.ErrVersion)
 	}
 	c := Config{Index: d.Uint(), NextReplica: d.Uint(), Deleted: d.Bool()}
@@ -260,6 +275,11 @@ func Decode(d *codec.Decoder) Config {
 	}
 	if version >= format.MembershipWithSuspension {
 		c.Settings.Suspension, c.Settings.SuspensionVersion = Suspension(d.Uint()), uint32(d.Uint())
+	}
+	if version >= format.MembershipWithSwap {
+		for i := range c.Members {
+			c.Members[i].Swap = Swap(d.Uint())
+		}
 	}
 	return c
 }

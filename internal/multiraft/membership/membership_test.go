@@ -8,7 +8,7 @@ import (
 )
 
 func founded() Config {
-	return Founding(Config{Name: "db", Members: []Member{{1, "a", 7, false}, {4, "b", 8, false}}})
+	return Founding(Config{Name: "db", Members: []Member{{1, "a", 7, false, Staying}, {4, "b", 8, false, Staying}}})
 }
 
 func TestMove(t *testing.T) {
@@ -28,7 +28,7 @@ func TestMove(t *testing.T) {
 	if c.Removed(c.NextReplica) || c.Removed(4) {
 		t.Error("a member or a future member counts as removed")
 	}
-	c.Members[1] = Member{c.NextReplica, "c", 9, true}
+	c.Members[1] = Member{c.NextReplica, "c", 9, true, Staying}
 	c.NextReplica++
 	expect("learning", false, 1)
 	c.MemberAt("c").Learner = false
@@ -86,7 +86,7 @@ func TestWhatAConfigProves(t *testing.T) {
 
 func TestTwoMembersOnOneNode(t *testing.T) {
 	c := founded()
-	c.Members = append(c.Members, Member{5, "b", 9, true})
+	c.Members = append(c.Members, Member{5, "b", 9, true, Staying})
 	if c.MemberAt("b").Replica != 5 || len(c.Nodes()) != 2 || c.Placed() {
 		t.Errorf("newest %+v, nodes %v, placed %v", c.MemberAt("b"), c.Nodes(), c.Placed())
 	}
