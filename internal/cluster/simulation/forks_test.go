@@ -1,10 +1,15 @@
 package simulation
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 func TestTheTopologyLeapsAfterAStartBesideASilentKeeper(t *testing.T) {
@@ -55,6 +60,72 @@ func TestABlankMachineThatWasTakenForARemovedNodeJoinsAnew(t *testing.T) {
 				t.Fatalf("it is listed as %+v", n)
 			}
 			w.awaitReady(w.machines)
+		})
+	}
+}
+
+// abandon has a machine return from a history that its groups have gone on without. In that one each took more
+// writes than it ever will, in a later term, and some were deleted.
+func (w *world) abandon(m *machine) {
+	w.kill(m)
+	w.locked(func() {
+		for _, id := range slices.Sorted(maps.Keys(m.replicas)) {
+			r := m.replicas[id]
+			r.group.forked = true
+			other := &group{w: w, id: id, forked: true, log: slices.Clone(r.group.log[:r.applied])}
+			r.config.Terms = []membership.TermStart{{Index: uint64(r.applied + 1), Before: r.term, Term: r.term + 1000}}
+			other.log = append(other.log, slices.Repeat([][]byte{[]byte("abandoned")}, 1000)...)
+			r.group, r.applied, r.term = other, len(other.log), r.term+1000
+			r.config.Deleted = !r.config.System() && w.rand.IntN(3) == 0
+			w.setAside(m, r, datadir.Forked)
+		}
+		m.incarnation = w.rand.Uint64()
+	})
+	w.start(m)
+}
+
+// Two disks of three are lost twice over. The third has, or has not, a copy of everything from another history.
+func TestTwoRescuesKeepTheLivingHistory(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		simulate(t, seed, 3, func(w *world) {
+			names, writes := w.fill(6), 0
+			writeAll := func() {
+				for _, name := range names {
+					if status := w.any().write(name); status != database.OK {
+						t.Fatalf("seed %d: a write to %s got %v", seed, name, status)
+					}
+				}
+				writes++
+			}
+			w.settle()
+			for round := range 2 {
+				survivor := w.machines[int(seed/2)*round]
+				if seed%2 == 0 || round == 1 {
+					w.abandon(survivor)
+				}
+				time.Sleep(2 * time.Minute)
+				writeAll()
+				lost := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == survivor })
+				w.kill(lost...)
+				for _, m := range lost {
+					w.locked(func() { w.format(m) })
+				}
+				w.start(lost...)
+				time.Sleep(10 * time.Second)
+				w.eventually("everything is rescued", func() error { return w.rescueAllVia(w.running(survivor), nil) })
+				time.Sleep(2 * time.Minute)
+				writeAll()
+				for _, name := range names {
+					p := w.running(survivor)
+					r, err := p.node.Lookup(p.ctx, name)
+					must(t, err)
+					log := read(p, func() [][]byte { return slices.Clone(w.groups[r.Group].log) })
+					if has := len(slices.DeleteFunc(log, func(entry []byte) bool { return entry == nil })); has != writes {
+						t.Fatalf("seed %d: after rescue %d, %s has %d writes, not %d", seed, round+1, name, has, writes)
+					}
+				}
+			}
 		})
 	}
 }
