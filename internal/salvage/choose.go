@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 // An Input is the output of Run for one node.
@@ -23,6 +24,8 @@ type candidate struct {
 	input Input
 	// others are the copies that its flaws are mended from, if they are.
 	others []candidate
+	// joined is where its temp is, if that has been made of another replica's file and its own changes.
+	joined disk.FS
 }
 
 // Choose copies the newest sound state of each database from several salvages into to, which is as
@@ -89,6 +92,9 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 			return known.deleted[c.Group] || known.rescued[c.Group] && len(known.live[name]) == 0
 		}) {
 			report.Deleted = append(report.Deleted, name)
+		}
+		if err := joinSplit(out, byName[name]); err != nil {
+			return nil, errors.Join(err, to.RemoveAll(workDir))
 		}
 		best, exists := known.settle(name, byName[name])
 		if !exists {
@@ -185,22 +191,17 @@ func undecided(why string, among []candidate) candidate {
 
 // take copies the candidate's file, if it has one.
 func (c *candidate) take(out *output) error {
-	if c.Path == "" {
+	if c.Changes, c.Changed = "", 0; c.Path == "" {
 		return nil
 	}
+	from := *c
 	f, err := out.create(&c.Copy)
 	if err != nil {
 		return err
 	}
 	defer f.Close() // it is synced by then
-	if err := copyFile(f, c.input.FS, c.Path); err != nil {
+	if err := from.copyTo(f); err != nil {
 		return fmt.Errorf("%s: %w", c.file(), err)
-	}
-	// The salvage may have been cut short on its way to this machine.
-	if size, err := f.Size(); err != nil {
-		return err
-	} else if size < c.Size {
-		return fmt.Errorf("%s has %d of its %d bytes; copy it here again", c.file(), size, c.Size)
 	}
 	if c.others != nil {
 		if err := c.mend(f); err != nil {
@@ -211,4 +212,24 @@ func (c *candidate) take(out *output) error {
 		c.Path = path.Join(unverifiedFolder, c.Path)
 	}
 	return f.Sync() // as for Run's copies
+}
+
+// copyTo copies the candidate's file, which may have been cut short or damaged on its way to this machine.
+func (c candidate) copyTo(f disk.File) error {
+	from, name := c.input.FS, c.Path
+	if c.joined != nil {
+		from, name = c.joined, c.temp
+	}
+	if err := copyFile(f, from, name); err != nil {
+		return err
+	}
+	switch found, err := pages.Measure(f); {
+	case err != nil:
+		return err
+	case found.Size < c.Size:
+		return fmt.Errorf("it has %d of its %d bytes; copy it here again", found.Size, c.Size)
+	case c.Sum != 0 && found.Sum != c.Sum:
+		return errors.New("it has changed since it was salvaged; copy it here again")
+	}
+	return nil
 }

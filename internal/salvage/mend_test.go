@@ -51,7 +51,7 @@ func TestChooseTakesEachPageFromACopyWhereItIsSound(t *testing.T) {
 			if c.mended {
 				want["unverified/acme.db"] = a.content
 			}
-			chooseFrom(t, a.node, b.node).want(false, want)
+			mendFrom(t, a.node, b.node).want(false, want)
 		})
 	}
 }
@@ -67,7 +67,8 @@ func TestTheLastWriteOfADamagedReplicaIsSalvaged(t *testing.T) {
 	d.base.Damaged = true
 	d.saveBase(d.stream.Base().Index)
 	check(d.pool.Quarantine(d.dir))
-	chooseFrom(t, d.node, away.node).want(false, map[string][]byte{"unverified/acme.db": d.content})
+	mendFrom(t, d.node, away.node).want(false, map[string][]byte{"unverified/acme.db": d.content})
+	chooseFrom(t, d.node, away.node).want(true, map[string][]byte{"acme.db": d.content})
 }
 
 func TestADamagedReplicaWhoseLogReplacesItsBadPageIsChosen(t *testing.T) {
@@ -81,7 +82,8 @@ func TestADamagedReplicaWhoseLogReplacesItsBadPageIsChosen(t *testing.T) {
 		d.base.Damaged = true
 		d.saveBase(d.stream.Base().Index)
 		check(d.pool.Quarantine(d.dir))
-		chooseFrom(t, d.node, away.node).want(false, map[string][]byte{"unverified/acme.db": d.content})
+		mendFrom(t, d.node, away.node).want(false, map[string][]byte{"unverified/acme.db": d.content})
+		chooseFrom(t, d.node, away.node).want(true, map[string][]byte{"acme.db": d.content})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -72,8 +73,10 @@ func plannedPaths(fs disk.FS) (map[string]bool, error) {
 	}
 	isFolder := map[string]bool{}
 	for _, c := range plan.Copies {
-		for p := c.Path; p != path.Dir(p); p = path.Dir(p) {
-			isFolder[p] = p != c.Path
+		for _, file := range []string{c.Path, c.Changes} {
+			for p := file; p != path.Dir(p); p = path.Dir(p) {
+				isFolder[p] = p != file
+			}
 		}
 	}
 	return isFolder, err
@@ -156,18 +159,20 @@ func (o *output) finish(r *Report) error {
 	if err != nil {
 		return err
 	}
-	var dirs []string
+	temps := map[string]string{}
 	for _, c := range r.Copies {
-		if c.Path == "" {
-			continue
-		}
-		if err := o.fs.MkdirAll(path.Dir(c.Path)); err != nil {
+		temps[c.Path], temps[c.Changes] = c.temp, c.tempChanges
+	}
+	delete(temps, "")
+	var dirs []string
+	for _, file := range slices.Sorted(maps.Keys(temps)) {
+		if err := o.fs.MkdirAll(path.Dir(file)); err != nil {
 			return err
 		}
-		if err := o.fs.Rename(c.temp, c.Path); err != nil {
+		if err := o.fs.Rename(temps[file], file); err != nil {
 			return err
 		}
-		dirs = append(dirs, path.Dir(c.Path))
+		dirs = append(dirs, path.Dir(file))
 	}
 	// The operator may wipe the node next, and a power loss must not then take the only copies.
 	slices.Sort(dirs)

@@ -40,6 +40,9 @@ func (s *salvager) salvage(r replica) ([]Copy, error) {
 	ahead := s.checkNotAhead(r)
 	blank.fault(ahead)
 	copies, err := s.rebuild(r, blank, files)
+	if err == nil && blank.Sound() && !blank.isSystem() && (copies[0].Checksum == Failed || copies[0].Kind == Quarantined) {
+		err = s.keepChanges(r, copies)
+	}
 	if err != nil || len(files) == 0 {
 		return copies, err
 	}
@@ -92,7 +95,7 @@ func (s *salvager) copyAsFound(blank Copy, files []pages.Found) (copies []Copy, 
 		if at, err := pages.Checkpointed(s.from, c.Source, pages.Position{}); err == nil {
 			c.Checksum = verdict(found == at.Version)
 		}
-		if err := errors.Join(err, s.end(&c, f, found.Size), f.Close()); err != nil {
+		if err := errors.Join(err, s.end(&c, f, found), f.Close()); err != nil {
 			return nil, err
 		}
 		copies = append(copies, c)
@@ -127,12 +130,12 @@ func (s *salvager) begin(c *Copy, from disk.FS, name string, logged pages.Positi
 }
 
 // end checks c's file, and makes it durable.
-func (s *salvager) end(c *Copy, f disk.File, size int64) error {
-	if c.Size = size; size == 0 && c.Checksum != Passed {
+func (s *salvager) end(c *Copy, f disk.File, found pages.Version) error {
+	if c.Size, c.Sum = found.Size, found.Sum; c.Size == 0 && c.Checksum != Passed {
 		c.temp = "" // an empty database would pass for a salvaged one
 		return nil
 	}
-	if size == 0 {
+	if c.Size == 0 {
 		if _, err := f.WriteAt(s.Empty, 0); err != nil {
 			return err
 		}
@@ -253,7 +256,7 @@ func (r *replay) build(c *Copy, source string, upTo uint64) error {
 			c.Flaws.Index = r.surelyHas(want)
 		}
 	}
-	return r.end(c, f, found.Size)
+	return r.end(c, f, found)
 }
 
 // surelyHas returns an entry that the version which the replay has reached is known to have. The base

@@ -75,12 +75,18 @@ type Copy struct {
 	Membership Membership `json:"membership,omitzero"`
 	// Size is the database's, in bytes. An empty one has none, whatever its file has.
 	Size int64 `json:"size"`
+	// Sum is that of its file's pages, so that a choice notices what has befallen it since. Release 0.1.0 gave none.
+	Sum uint64 `json:"sum,string,omitempty"`
 	// Checksum says whether the file is what the log, or else the page hashes, say it should be.
 	Checksum  Verdict `json:"checksum"`
 	Integrity Verdict `json:"integrity"`
 	// Flaws are the pages that make it fail its checksum, if they are known. Those of a file that was
 	// found damaged may be none.
 	Flaws *pages.Flaws `json:"flaws,omitempty"`
+	// Changes is a file in the output with those in its log, if its own file was of no use. Changed is the last
+	// of them up to Index.
+	Changes string `json:"changes,omitempty"`
+	Changed uint64 `json:"changed,omitempty"`
 	// Problems are the reasons not to trust it.
 	Problems []string `json:"problems,omitempty"`
 
@@ -91,8 +97,9 @@ type Copy struct {
 	// Listing is what a part of the directory says.
 	Listing Listing `json:"listing,omitzero"`
 
-	temp    string        // its file until it has a Path
-	version pages.Version // of that, as a replay left it
+	temp        string        // its file until it has a Path
+	version     pages.Version // of that, as a replay left it
+	tempChanges string        // its Changes until they have that path
 }
 
 // Sound reports whether the copy is exactly the database as of its Index.

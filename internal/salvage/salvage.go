@@ -120,6 +120,9 @@ func name(copies []Copy) []Copy {
 	}
 	for i := range copies {
 		c := &copies[i]
+		if c.tempChanges != "" {
+			c.Changes = path.Join(c.SetAside, changesFolder, path.Base(c.Source))
+		}
 		switch {
 		case c.temp == "":
 		case claims[plain(c)] == 1:

@@ -196,6 +196,11 @@ func run(t *testing.T, mem *disk.Mem, fault func(disk.Op, string) error) result 
 func (r result) want(complete bool, files map[string][]byte) {
 	r.t.Helper()
 	names := append(slices.Collect(maps.Keys(files)), ReportName)
+	for _, c := range r.Copies {
+		if c.Changes != "" && !slices.Contains(names, c.Changes) {
+			names = append(names, c.Changes)
+		}
+	}
 	if slices.Sort(names); !slices.Equal(names, r.out.Files()) || r.Complete() != complete {
 		r.t.Fatalf("got %q, want %q and complete %v: %+v", r.out.Files(), names, complete, r.Report)
 	}

@@ -12,7 +12,7 @@ import (
 
 // A replica may commit a write with one that has no file. If the first then loses its disk, or its file
 // rots or has rotted unseen, that write is split: it takes the log of the second and the file of a third.
-// Salvage cannot join those, so the audit does, and accepts nothing but the very bytes.
+// The audit joins those by itself, apart from salvage, and accepts nothing but the very bytes.
 
 // joins reports whether what is owed can be made of a find and the synced log of a replica without a
 // file, in a group that has lost a copy.

@@ -8,7 +8,7 @@ Status: fixed
 Writes 46 to 60 were then committed, and synced in two logs. The absent follower had a sound file with all before them. Left to run, the group joins the two, and
 the seed passes every other check.
 
-**Cause.** The audit runs salvage, which reads one disk at a time: [a limit](../measurements/limits.md) that breaks no promise. It allowed for that if a disk was hit beside a replica
+**Cause.** The audit runs salvage, which reads one disk at a time: a limit that [has since been lifted](salvage-lacks-a-split-write.md). It allowed for that if a disk was hit beside a replica
 without a file, but not if the rot came first, and the replica gave up its file later.
 
 **Fix.** Nothing is excused. If no single disk has a write, and a file of that database has rotted, the audit applies the synced log of another replica, which must

@@ -23,7 +23,6 @@ unless a row says otherwise.
 | With one node down and a second full, a database may take no write until either is mended | Two of its three replicas cannot take it. It is refused, and loses nothing. That reads can stop too is a [known issue](../bugs/full-follower-waits-for-an-absent-one.md) |
 | Within a user's or a group's quota, a node has no reserve | What is promised goes by the room on the disk, as its file system shows it. A quota that is used up [counts as a full disk](../bugs/quota-ends-the-node.md), like space that another program has taken. No real quota was tried |
 | A removal or a purge [does not notice](../bugs/removal-trusts-a-lagging-majority.md) that both remaining files have rotted, and a removal does not wait for Flotilla's own databases to be level | Harm takes a second fault, on a replica that remains, and the promise is for one. A removed node deletes nothing, and `flotilla db verify` finds such rot beforehand |
-| Salvage cannot join one disk's file with another's log | Every acknowledged write is promised from two sound copies, and a replica without a file is not one |
 | A lone `COMMIT` after a call that never arrived commits without that call's statements | It commits what the transaction has. [No node can know of the rest](../bugs/wrong2-lone-commit-after-a-lost-call.md), and `ROLLBACK` asks safely |
 | After a `ROLLBACK` that was refused, `COMMIT` still speaks of that transaction if the call that was to begin the next one never arrived, or [found no room](../bugs/busy-node-refuses-without-the-baton.md) and was too long to tell from a question | A stream cannot be asked about a transaction that was sent whole, nor go on with one whose `BEGIN` failed, and the guide says so. Tried: a batch of `BEGIN`, 1,000 inserts and `COMMIT` got `OUTCOME_UNKNOWN` and did not run, and a lone `COMMIT` then succeeded, for the earlier transaction |
 | A column's name that is not UTF-8 is shown with U+FFFD | Only an imported schema can have one. Its values are right, and [one that is not UTF-8 fails its statement](../bugs/text-that-is-not-utf8-is-changed.md). No request can spell that name, so an error would leave no plain way to read its table |
