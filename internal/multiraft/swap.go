@@ -7,7 +7,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+	"github.com/flotilla-db/flotilla/internal/replica/catchup"
 )
 
 // Voters that change one at a time pass through sets that nobody has chosen: four in three zones have two in
@@ -18,6 +20,10 @@ import (
 // swapPatience is how long an outgoing leader tries to hand over, before it leaves the others to elect.
 const swapPatience = 2 * transferPatience
 
+// awayFor is how long a move waits for all its newcomers while a voter is away. Its zone may be failing, and a
+// newcomer there be about to go too.
+const awayFor = 10 * time.Second
+
 // swap is a leader's part in one.
 type swap struct {
 	// levelAt is an entry by which all newcomers had their files, or zero.
@@ -26,15 +32,12 @@ type swap struct {
 	since time.Duration
 }
 
-// AllowSwaps says whether every node understands joint configurations. Until then voters change one at a time.
-func (e *Engine) AllowSwaps(allowed bool) { e.swaps = allowed }
-
 // planSwap makes next the joint configuration, if the group is ready for that. With wait, it will be, and has all its
 // voters meanwhile. If it is neither, its voters had better change one at a time.
 func (l *leader) planSwap(next *Config, working map[uint64]bool) (ready, wait bool) {
 	g := l.g
 	unwanted := func(m *member) bool { return !m.Learner && !g.wants(m.Node) }
-	if !g.n.swaps || min(g.config.Voters(), len(g.config.Want)) < 3 || !g.members.any(unwanted) ||
+	if g.n.allowed < format.Third || min(g.config.Voters(), len(g.config.Want)) < 3 || !g.members.any(unwanted) ||
 		g.members.any((*member).lost) {
 		return false, false
 	}
@@ -46,7 +49,12 @@ func (l *leader) planSwap(next *Config, working map[uint64]bool) (ready, wait bo
 			newcomers, level = newcomers+1, level+bit(works)
 		}
 	}
-	whole := !g.members.any(func(m *member) bool { return !m.Learner && (!m.present() || m.damaged) })
+	whole := !g.members.any(func(m *member) bool {
+		return !m.Learner && (m.damaged || !m.reachable() && g.now()-m.peer.ViewSince() > awayFor)
+	})
+	if whole && g.members.any(func(m *member) bool { return !m.Learner && !m.reachable() }) {
+		g.sched.remind(catchup.OfferEvery)
+	}
 	if newcomers == 0 || level < newcomers || 2*atWork <= len(g.config.Want) {
 		l.swap.levelAt = 0
 		return false, newcomers > 0 && whole

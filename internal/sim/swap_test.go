@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // Nodes i and i+3 are one zone, which fails at some step of a move of one replica, or of all.
@@ -31,6 +33,21 @@ func TestAZoneMayFailDuringAMove(t *testing.T) {
 	})
 }
 
+func TestNoNewcomerIsPromotedAsItsZoneFails(t *testing.T) {
+	if err := cell(0, 6, false).enact(func(s *scene) {
+		d, e, f := s.nodes[3], s.nodes[4], s.nodes[5]
+		s.link(s.a, d).drops, s.link(s.a, e).drops = containing("filePiece"), containing("filePiece")
+		s.move(s.a, d, e, f)
+		s.run(3 * time.Second)
+		s.c.crash(false)
+		s.run(time.Second)
+		f.crash(false)
+		s.check(s.written(s.db), "two zones of three take no write")
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAChangeOfSettingsWaitsForASwap(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.move(s.a, s.a, s.b, s.d)
@@ -44,6 +61,6 @@ func TestAChangeOfSettingsWaitsForASwap(t *testing.T) {
 func (s *scene) changeSingly() {
 	s.singly = true
 	for _, n := range s.nodes {
-		n.process.engine.AllowSwaps(false)
+		n.process.engine.Allow(format.Second)
 	}
 }

@@ -12,8 +12,9 @@ the voter to demote was chosen without regard to zones, so one zone could even b
 **Fix.** At cluster version 3 a move waits until all its newcomers are level, and swaps them in by one of Raft's joint configurations (`multiraft/swap.go`). Both sets outlast any zone, so the engine need not know of zones.
 The engine, status, rescues, removals and salvage count both majorities (`membership/swap.go`). Raft takes no other change of configuration meanwhile, so changes of settings wait, and the leader ends the swap at once.
 
-Voters still change one at a time if one has lost its disk, or if one is away or damaged while not all newcomers are ready: that group needs its next voter more.
+Voters still change one at a time if one has lost its disk, or if one is damaged or 10 s away while not all newcomers are ready: that group needs its next voter more.
+At first there was no such wait, and the case still showed: a leader that noticed the voter's death first promoted the newcomer of the same zone.
 
-**Test.** `sim.TestAZoneMayFailDuringAMove`, `sim.TestAChangeOfSettingsWaitsForASwap`, `membership.TestAJointConfigurationNeedsBothMajorities`. Three random seeds in four now run with swaps.
+**Test.** `sim.TestAZoneMayFailDuringAMove`, `sim.TestNoNewcomerIsPromotedAsItsZoneFails`, `sim.TestAChangeOfSettingsWaitsForASwap`, `membership.TestAJointConfigurationNeedsBothMajorities`. Three random seeds in four now run with swaps.
 
 **Cost.** A new format of configuration. No replica of a move counts until all are copied. If the leader is leaving and has an open transaction, a change of settings can wait up to 4 s.
