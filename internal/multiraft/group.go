@@ -63,6 +63,8 @@ type group struct {
 	viewChanges uint32
 	// rot is why it cannot read its entries, if so. See rot.go.
 	rot error
+	// mendAt is when its damaged file may next be mended, or zero. See mend.go.
+	mendAt time.Duration
 	// held is an entry that it treats as acknowledged, committed or not. See fork.go.
 	held uint64
 
@@ -245,6 +247,10 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 		if m := g.members.find(it.From); m != nil {
 			m.noFileAt = g.now()
 		}
+	case wire.AskPage:
+		g.receiveAskPage(it.From, body)
+	case wire.Page:
+		g.receivePage(body)
 	case wire.Skip:
 		g.receiveSkip(body)
 	case wire.Pull:
@@ -304,6 +310,8 @@ func (g *group) tick() {
 	if g.config.Deleted {
 		g.doubt()
 		busy = true
+	} else if g.file.Damaged() {
+		g.considerMending()
 	}
 	if len(g.requests.waiting)+len(g.proposals.waiting) > 0 {
 		g.sched.touch()

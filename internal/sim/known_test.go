@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -144,27 +143,6 @@ func (s *scene) losePowerAndStart(third func()) error {
 	s.b.boot()
 	third()
 	return breach(!s.written(s.db), "two sound replicas of three wait for an operator")
-}
-
-func TestReplicasWithDifferentBadPagesMendEachOther(t *testing.T) {
-	knownbug.Expect(t, "rot-in-three-different-pages-stops-a-database", breachAmong(t, 3, func(s *scene) error {
-		s.fileSize = 16 << 10
-		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
-		s.awaitSilence()
-		s.stopInTurn(0, s.nodes...)
-		for page, n := range s.nodes {
-			s.lose(n, s.db)
-			s.db.rotten[n.index] = true
-			for _, name := range n.files("db/") {
-				if strings.HasSuffix(name, ".db") {
-					s.expect(n.disk.FlipBit(name, 8*4096*int64(page+1)), nil)
-				}
-			}
-		}
-		s.heal(s.nodes...)
-		s.run(time.Minute)
-		return breach(!s.written(s.db), "the database takes no write, though each page is sound on two disks")
-	}))
 }
 
 func TestASlowReplicaCostsNoWrites(t *testing.T) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -227,4 +228,33 @@ func TestLossOfPartsOfTwoLogsStopsNoThirdDatabase(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestReplicasWithDifferentBadPagesMendEachOther(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		perform(t, func(s *scene) {
+			holders := []*node{s.a, s.b, s.c}
+			s.fileSize = 16 << 10
+			s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+			s.awaitSilence()
+			s.stopInTurn(0, holders...)
+			acknowledged := s.db.tip
+			for page, n := range holders {
+				s.lose(n, s.db)
+				s.db.rotten[n.index] = true
+				for _, name := range n.files("db/") {
+					if strings.HasSuffix(name, ".db") {
+						s.expect(n.disk.FlipBit(name, 8*4096*int64(page+1)), nil)
+					}
+				}
+			}
+			if s.heal(holders...); restarts {
+				s.until("the rot to be found", func() bool { return s.status(s.a).Damaged && s.status(s.b).Damaged && s.status(s.c).Damaged })
+				s.run(time.Second)
+				s.restart(holders...)
+			}
+			s.run(time.Minute)
+			s.check(s.written(s.db) && s.db.tip.extends(acknowledged), "the database does not go on, though each page is sound on two disks")
+		})
+	}
 }

@@ -39,7 +39,9 @@ func TestNoNewcomerIsPromotedAsItsZoneFails(t *testing.T) {
 		s.link(s.a, d).drops, s.link(s.a, e).drops = containing("filePiece"), containing("filePiece")
 		s.move(s.a, d, e, f)
 		s.run(3 * time.Second)
+		s.link(f, s.a).drops = containing("") // so a notices c's death first
 		s.c.crash(false)
+		s.begin(s.a, s.db, call{write: true})
 		s.run(time.Second)
 		f.crash(false)
 		s.check(s.written(s.db), "two zones of three take no write")

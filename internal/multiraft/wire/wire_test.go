@@ -36,7 +36,7 @@ func FuzzDecode(f *testing.F) {
 		Pull{ID: 1, After: 5, Blank: true}, LogPiece{ID: 1, Message: app},
 		Decline{1, true}, Committed{3, 2, 1}, Bridge{2}, RoomRequest{1, 2, 3, true}, RoomReply{1, true},
 		NoRoom{4, true}, SaveCommit{5}, CommitSaved{5}, NoFile{}, Skip{1, 2, 3, 4, config, true},
-		Answer{7}, AskEnds{5}, Ends{5, []End{{1, 2, 3, 4}}}, Farewell{},
+		Answer{7}, AskEnds{5}, Ends{5, []End{{1, 2, 3, 4}}}, Farewell{}, AskPage{3, 4}, Page{[]byte("page")},
 		Removed{true, config.Lineage()}, Offer{Lineage: config.Lineage()}, Offer{File: true},
 		Pull{Most: 4, Term: 2, Hashes: true}, Pull{Ranges: []pages.Range{{Offset: 1, Length: 2}, {Offset: 8, Length: 1}}},
 		Absent{Ended: true},

@@ -136,8 +136,7 @@ func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func(
 	old, g := f.generation, newGeneration(c.generation, index, c.version)
 	g.baseChanged = c.Changed
 	if old != nil {
-		f.setUnfolded(0)
-		old.become(obsolete)
+		f.retire()
 	}
 	f.generation, g.unpublished = g, unpublished
 	if r := c.repair; r != nil {
@@ -202,8 +201,7 @@ func (f *File) Publish(done func()) {
 // restart would bring it back.
 func (f *File) Destroy(done func()) {
 	f.closeForGood()
-	f.setUnfolded(0)
-	f.become(obsolete)
+	f.retire()
 	f.Space.settle()
 	f.s.dirty.Remove(f)
 	f.s.all.Remove(f)
