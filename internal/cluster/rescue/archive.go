@@ -178,7 +178,10 @@ func (s *Saved) passes(last membership.Origin) bool {
 
 // warning is what the operator must know of a successor, if anything.
 func (s successor) warning(name string) string {
-	if !s.Short {
+	if s.passedOver != "" && !s.Short {
+		return fmt.Sprintf("The copy of %q on %s had got further, but is damaged, so writes may be missing. "+
+			"It stays set aside, and 'flotilla salvage' reads it.", name, s.passedOver)
+	} else if !s.Short {
 		return ""
 	}
 	return fmt.Sprintf("The backup had later writes of %q, but they are lost or damaged: it goes on from an earlier state.", name)

@@ -132,10 +132,20 @@ func (r *rescue) needing(reading context.Context, node string) ([]target, error)
 				outcome.ErrRefused, len(names), slices.Min(names), node)
 		}
 		if ctx.Err() == nil {
-			return nil, r.requireSound(reading, live, node)
+			return nil, r.requireSound(reading, append(live, r.systemsOn(node)...), node)
 		}
 	}
 	return needy, systemsql.Harmless(ctx.Err())
+}
+
+// systemsOn returns the system databases that the topology has on a node.
+func (r *rescue) systemsOn(node string) (groups []uint64) {
+	for _, s := range r.members.View().Systems() {
+		if slices.Contains(s.Nodes, node) {
+			groups = append(groups, s.Group)
+		}
+	}
+	return groups
 }
 
 // requireSound refuses unless each of some groups has a file that reads as sound, on another node than one.

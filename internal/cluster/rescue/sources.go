@@ -188,6 +188,20 @@ type successor struct {
 	Want []string
 	// Short says that it lacks writes which the backup once had.
 	Short bool `json:",omitempty"`
+
+	// from is the copy that it was made from, and passedOver the node of one that had got further, if any.
+	from       proof.Copy
+	passedOver string
+}
+
+// notePassedOver looks among all sources for one that is further than both the copy that was taken and the backup.
+func (s *successor) notePassedOver(sources []source, saved Saved) {
+	for _, c := range sources {
+		last := membership.Origin{Group: c.Group, Term: c.LastTerm, Index: c.LastIndex}
+		if !c.Forked && !c.Config.Deleted && proof.Further(c.Copy, s.from) > 0 && saved.At != last && !saved.passes(last) {
+			s.passedOver = c.Node
+		}
+	}
 }
 
 // found makes a successor from the first of some sources that turns out to be sound.
@@ -196,7 +210,7 @@ func (r *rescue) found(ctx context.Context, p *target, sources []source, q found
 	for _, s := range sources {
 		q.Group, q.Copy = remote.NewID(), s.ID
 		next, err := callFound.Call(ctx, r.Peers, s.Node, q)
-		if !errors.Is(err, multiraft.ErrDamaged) {
+		if next.from = s.Copy; !errors.Is(err, multiraft.ErrDamaged) {
 			return next, err
 		}
 		r.Log.Warn("a rescue passes over a copy that is damaged", "database", p.name, "peer", s.Node, "error", err)

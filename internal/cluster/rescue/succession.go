@@ -33,6 +33,7 @@ func (r *rescue) succeed(ctx context.Context, p *target) (successor, error) {
 	}
 	var next successor
 	sources, err := r.gather(ctx, p.holders(), gathering{Groups: []uint64{p.Group}, Seal: true})
+	all := slices.Clone(sources)
 	if err == nil {
 		sources, err = r.usable(ctx, p, sources)
 	}
@@ -49,6 +50,9 @@ func (r *rescue) succeed(ctx context.Context, p *target) (successor, error) {
 		return successor{}, err
 	case err != nil:
 		return successor{}, fmt.Errorf("%w: rescue %q again: %v", outcome.ErrUnknown, p.name, err)
+	}
+	if r.from == "" && !topology.IsSystem(p.name) {
+		next.notePassedOver(all, p.saved)
 	}
 	r.Log.Warn("rescued a database from one copy", "database", p.name, "peer", next.Node)
 	// If this is lost, the source stays set aside, and repair chooses the nodes.
