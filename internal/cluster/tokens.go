@@ -70,7 +70,13 @@ func (c *Cluster) spreadRevocation(ctx context.Context, id string) error {
 	var mu sync.Mutex
 	size, unaware := map[int]int{}, map[int][]string{}
 	work.Each(v.Members(), 256, func(_ int, n topology.Node) {
-		recorded := !c.env.Down(n.Name) && c.members.Entrust(ctx, n.Name) == nil
+		recorded := !c.env.Down(n.Name)
+		if recorded {
+			if err := c.members.Entrust(ctx, n.Name); err != nil {
+				c.env.Log.Warn("a node has not recorded a revocation", "peer", n.Name, "error", err)
+				recorded = false
+			}
+		}
 		if n.Lost {
 			return
 		}

@@ -3,6 +3,7 @@ package members
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -265,6 +266,9 @@ func (m *Members) offerTo(ctx context.Context, node string, o offer) error {
 	defer cancel()
 	return systemsql.Retry(joining, func() error {
 		_, err := callFollow.Call(ctx, m.Peers, node, o)
+		if errors.Is(err, rpc.ErrBroken) && !m.Down(node) {
+			return fmt.Errorf("%w: %w", outcome.ErrNotApplied, err) // it may be repeated
+		}
 		return err
 	})
 }
@@ -277,7 +281,7 @@ func (m *Members) follow(ctx context.Context, o offer) (rpc.None, error) {
 		m.pull(ctx, o.Node, true)
 	}
 	if m.View().Version < o.Version {
-		return rpc.None{}, fmt.Errorf("%s cannot fetch the topology from %s", m.Self.Name, o.Node)
+		return rpc.None{}, fmt.Errorf("%w: %s cannot fetch the topology from %s", outcome.ErrNotApplied, m.Self.Name, o.Node)
 	}
 	if o.Durably {
 		return rpc.None{}, m.save()

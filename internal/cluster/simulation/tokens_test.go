@@ -230,3 +230,15 @@ func TestAWholeCellThatHasNotReadTheRootMayHaveMissedARevocation(t *testing.T) {
 		}
 	})
 }
+
+func TestARevocationOutlastsAFailedPull(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		w.settle()
+		p, until := w.running(w.machines[0]), time.Now().Add(200*time.Millisecond)
+		w.locked(func() {
+			w.loses = func(from, to *machine) bool { return from != to && to == p.machine && time.Now().Before(until) }
+		})
+		must(t, p.node.RevokeToken(p.ctx, "3E7AB56CXVX3EFSFZEZXO6SZVY-1799585021"))
+	})
+}
