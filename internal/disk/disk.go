@@ -59,10 +59,10 @@ type FS interface {
 	SyncDir(dir string) error
 	// Space returns the bytes that are free, and the size of the disk.
 	Space() (free, total int64, err error)
-	// Changed returns when anyone last wrote to a file or renamed it, in nanoseconds. It is only a hint:
-	// the clock may have been set back, and a power loss may undo it.
-	Changed(path string) (int64, error)
-	// Touch counts as such a change.
+	// Times returns a file's mtime, and its ctime, which also shows a rename, a chown and cp -p. Both are in
+	// nanoseconds, and only hints: the clock may have been set back, and a power loss may undo them.
+	Times(path string) (written, changed int64, err error)
+	// Touch sets both to now.
 	Touch(path string) error
 }
 

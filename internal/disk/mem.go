@@ -50,10 +50,10 @@ type Mem struct {
 type inode struct {
 	names, durableNames map[string]*inode
 
-	now, durable contents
-	unsynced     []change // turn durable into now
-	unlinked     bool
-	changed      int64 // by Mem.clock
+	now, durable     contents
+	unsynced         []change // turn durable into now
+	unlinked         bool
+	written, changed int64 // by Mem.clock
 }
 
 func newDir() *inode {
@@ -336,7 +336,8 @@ func (m *Mem) Rename(from, to string) error {
 		source, _ := m.slot(from)
 		delete(source.dir.names, source.name)
 		target.dir.names[target.name] = n
-		m.touch(n)
+		m.clock++
+		n.changed = m.clock
 		m.unsynced = append(m.unsynced, nameChange{from: source, to: target, node: n})
 		return nil
 	})
@@ -431,14 +432,14 @@ func (m *Mem) Space() (free, total int64, err error) {
 	return max(m.capacity-m.used, 0), m.capacity, nil
 }
 
-// Changed implements FS.
-func (m *Mem) Changed(name string) (int64, error) {
+// Times implements FS.
+func (m *Mem) Times(name string) (written, changed int64, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if n := m.find(name); n != nil {
-		return n.changed, nil
+		return n.written, n.changed, nil
 	}
-	return 0, syscall.ENOENT
+	return 0, 0, syscall.ENOENT
 }
 
 // Touch implements FS.
@@ -454,5 +455,5 @@ func (m *Mem) Touch(name string) error {
 
 func (m *Mem) touch(n *inode) {
 	m.clock++
-	n.changed = m.clock
+	n.written, n.changed = m.clock, m.clock
 }

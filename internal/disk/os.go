@@ -166,11 +166,10 @@ func (o osFS) Space() (free, total int64, err error) {
 	return free, total, nil
 }
 
-// Changed is not the time of modification, which cp -p and mv preserve.
-func (o osFS) Changed(path string) (int64, error) {
+func (o osFS) Times(path string) (written, changed int64, err error) {
 	var st unix.Stat_t
-	err := unix.Stat(o.path(path), &st)
-	return st.Ctim.Nano(), err
+	err = unix.Stat(o.path(path), &st)
+	return st.Mtim.Nano(), st.Ctim.Nano(), err
 }
 
 func (o osFS) Touch(path string) error {

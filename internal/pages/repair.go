@@ -343,7 +343,9 @@ func (p *Pool) CompleteRepair(dir, name string, logged Position) error {
 	if err == nil {
 		err = p.fs.Rename(path.Join(dir, repairName), path.Join(dir, hotName))
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		p.Vouch(dir)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err

@@ -4,21 +4,21 @@ import "path"
 
 // A manifest is written after the name.db that it describes. So if name.db has changed later, somebody may have
 // put another in its place, and nothing but reading all of it can tell. That must come before the next
-// manifest, which would hide the change. A crash in a checkpoint, or a copy of the directory, can look the same.
+// manifest, which would hide the change. A crash in a checkpoint, a chown or a copy of the directory, can look the same.
 
-// lastManifest returns the path of the one in dir that changed last, and when.
-func (p *Pool) lastManifest(dir string) (name string, changed int64) {
+// lastManifest returns the path of the one in dir that was written last, and when.
+func (p *Pool) lastManifest(dir string) (name string, written int64) {
 	for _, file := range []string{hashesName, hotName} {
-		if at, err := p.fs.Changed(path.Join(dir, file)); err == nil && at > changed {
-			name, changed = path.Join(dir, file), at
+		if at, _, err := p.fs.Times(path.Join(dir, file)); err == nil && at > written {
+			name, written = path.Join(dir, file), at
 		}
 	}
-	return name, changed
+	return name, written
 }
 
 // Touched reports whether dir/name.db has changed since its manifest was written, or since [Pool.Vouch].
 func (p *Pool) Touched(dir, name string) bool {
-	changed, err := p.fs.Changed(dataPath(dir, name))
+	_, changed, err := p.fs.Times(dataPath(dir, name))
 	manifest, written := p.lastManifest(dir)
 	return err == nil && manifest != "" && changed > written
 }

@@ -26,6 +26,8 @@ func TestNoCheckpointHidesAFileThatWasPutBack(t *testing.T) {
 			t.Error("a file that has just been installed would be read again")
 		}
 		must(t, disk.WriteFile(mem, "dir/acme.db", c.putBack))
+		// Like a chown, this changes the manifest without writing to it.
+		must(t, errors.Join(mem.Rename("dir/hashes", "dir/other"), mem.Rename("dir/other", "dir/hashes")))
 		store := pool.Store("dir", "acme", Position{Version: version})
 		if _, err := store.Checkpoint(1, CacheAll); !errors.Is(err, c.want) || pool.Touched("dir", "acme") != (c.want != nil) {
 			t.Errorf("a checkpoint gives %v, not %v, or has not vouched for a sound file alone", err, c.want)

@@ -8,11 +8,12 @@ Status: fixed
 
 **Cause.** The check after a start read the manifest, and no page. So this was found only as rot is: by use, or by the search for it.
 
-**Fix.** A manifest is written after its file. A file whose ctime is later is therefore read whole (`pages/touched.go`): after a start, before a stop, and before a checkpoint or a repair would hide the change under
+**Fix.** A manifest is written after its file. A file whose ctime is later than the manifest's mtime is therefore read whole (`pages/touched.go`): after a start, before a stop, and before a checkpoint or a repair would hide the change under
 a new manifest. The manifest is then touched, so no format changes. The ctime, unlike the mtime, shows `cp -p` and `mv` too. A stop repeats the check of the start for each loaded replica whose file is closed.
 
-A clock that is set back can hide a change, which is then found as before.
+At first the manifest's ctime counted, and a tester hid an older file with `chown -R`, as chown-hides-an-older-file.
+A clock that is set back, or a `touch` or plain copy of the manifest, can still hide a change, which is then found as before.
 
 **Test.** `sim.TestStopBesideAFileThatWasPutBackAlone`, `sim.TestStopBesideAFileThatWasPutBackUnderARunningNode`, `pages.TestNoCheckpointHidesAFileThatWasPutBack`.
 
-**Cost.** Not timed. SIGTERM reads one header for each quiet file. A file is read once more after a crash in its checkpoint, after a copy of the directory, and if 0.1.0 had received it and never written to it.
+**Cost.** Not timed. SIGTERM reads one header for each quiet file. A file is read once more after a crash in its checkpoint, after a copy or a `chown` of the directory, and if 0.1.0 had received it and never written to it.
