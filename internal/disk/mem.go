@@ -219,7 +219,7 @@ func (copies inodeCopies) of(n *inode) *inode {
 	c := &inode{
 		names: maps.Clone(n.names), durableNames: maps.Clone(n.durableNames),
 		now: n.now.clone(), durable: n.durable.clone(),
-		unsynced: slices.Clone(n.unsynced), unlinked: n.unlinked, changed: n.changed,
+		unsynced: slices.Clone(n.unsynced), unlinked: n.unlinked, written: n.written, changed: n.changed,
 	}
 	copies[n] = c
 	for _, names := range []map[string]*inode{c.names, c.durableNames} {
