@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
@@ -89,12 +90,16 @@ func (m *Members) tryToAmend(ctx context.Context, batch []*amendment) error {
 	for _, a := range batch {
 		a.err = a.edit(t)
 	}
+	if m.mayFork(base) && t.Clone().Succeed(base.Topology) {
+		t.OutrunFork(rand.Uint64())
+	}
 	if !t.Succeed(base.Topology) {
 		return nil
 	}
 	if err := m.swapRoot(ctx, version, t); err != nil {
 		return err
 	}
+	m.amended = true
 	m.Adopt(t)
 	return nil
 }

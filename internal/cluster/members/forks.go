@@ -3,12 +3,14 @@ package members
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/format"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // If an old disk has been believed, the root goes on from an earlier topology, and nodes that are away have later
@@ -47,6 +49,14 @@ func (m *Members) outrunForks(ctx context.Context) {
 	// The read comes first, so that no other amendment waits behind this one for a root that is away.
 	for due(m.View().Topology) && (!m.refresh(ctx) || m.Amend(ctx, edit) != nil) && work.Sleep(ctx, poll) {
 	}
+}
+
+// mayFork reports whether an amendment must take step 1. If all the disks that knew better were restored together,
+// no start shows it, so the first change after one leaps, unless every member is there to tell of a later version.
+// Until that change, such a version can still heal the root.
+func (m *Members) mayFork(v *View) bool {
+	return !m.amended && m.restored > 0 && v.nearRoot() && v.Allows(format.Third) && (len(v.Shares) > 1 ||
+		slices.ContainsFunc(v.Mates, func(mate string) bool { return m.Host.Peer(mate) != multiraft.PeerUp }))
 }
 
 // weigh takes step 2 for a peer's topology, and reports whether the view then has that version or a later one.

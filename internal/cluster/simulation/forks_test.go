@@ -29,6 +29,23 @@ func TestTheTopologyLeapsAfterAStartBesideASilentKeeper(t *testing.T) {
 	})
 }
 
+func TestTheFirstChangeAfterAStartLeapsIfAMemberIsAway(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		w.kill(w.machines[:2]...)
+		w.start(w.machines[0])
+		time.Sleep(10 * time.Second)
+		p := w.running(w.machines[0])
+		for change := range uint64(3) {
+			if leaps := len(w.topology().Leaps); leaps != min(int(change), 1) {
+				t.Errorf("%d leaps after %d changes", leaps, change)
+			}
+			must(t, p.node.Fleet().Amend(p.ctx, func(t *topology.Topology) error { t.Migrations = change + 1; return nil }))
+		}
+	})
+}
+
 // Nobody whom the blank machine reaches knows of the removal.
 func TestABlankMachineThatWasTakenForARemovedNodeJoinsAnew(t *testing.T) {
 	t.Parallel()
