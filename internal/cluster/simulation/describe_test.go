@@ -78,7 +78,7 @@ func TestAReplicaIsNoFollowerUntilItsDiskIsAdmitted(t *testing.T) {
 		p, starting := w.running(w.machines[0]), w.machines[2]
 		p.create("acme")
 		w.kill(starting)
-		w.locked(func() { starting.asksUntil = time.Now().Add(time.Minute) })
+		w.locked(func() { starting.awaited = []multiraft.PeerDisk{{Node: p.name, Incarnation: 1}} })
 		w.start(starting)
 		time.Sleep(10 * time.Second)
 		d, err := p.node.Describe(p.ctx, "acme")
