@@ -250,7 +250,7 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 	case wire.AskPage:
 		g.receiveAskPage(it.From, body)
 	case wire.Page:
-		g.receivePage(body)
+		g.n.mending.receive(g, body)
 	case wire.Skip:
 		g.receiveSkip(body)
 	case wire.Pull:

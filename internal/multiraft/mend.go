@@ -6,6 +6,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
 	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
@@ -35,7 +36,7 @@ type mending struct {
 // considerMending starts a try, if another replica has no file either.
 func (g *group) considerMending() {
 	n, now := g.n, g.now()
-	at, ok := g.file.Mendable()
+	at, ok := files.Ruin{Of: g.file}.Mendable()
 	if !ok || n.allowed < format.Third ||
 		!g.members.any(func(m *member) bool { return m.noFileAt != 0 && now-m.noFileAt < noFileFor }) {
 		g.mendAt = 0
@@ -48,7 +49,7 @@ func (g *group) considerMending() {
 	if busy || now < g.mendAt || !n.space.Fits(space.Needed, space.Footprint(at.Version.Size)) {
 		return
 	}
-	m, open := &mending{g: g, at: at, got: map[int64][]byte{}}, g.file.Remains()
+	m, open := &mending{g: g, at: at, got: map[int64][]byte{}}, files.Ruin{Of: g.file}.Remains()
 	n.mending = m
 	var lacking []pages.BlockHash
 	n.loop.Go(func() (err error) {
@@ -71,7 +72,7 @@ func (m *mending) current() bool {
 	if m.g.state != running || !m.g.n.serving() {
 		return false
 	}
-	at, ok := m.g.file.Mendable()
+	at, ok := files.Ruin{Of: m.g.file}.Mendable()
 	return ok && at == m.at
 }
 
@@ -89,7 +90,7 @@ func (m *mending) goOn() {
 
 func (g *group) receiveAskPage(from uint64, q wire.AskPage) {
 	var data []byte
-	open := g.file.Remains()
+	open := files.Ruin{Of: g.file}.Remains()
 	g.n.loop.Go(func() error {
 		remains := open()
 		defer remains.Close()
@@ -102,8 +103,9 @@ func (g *group) receiveAskPage(from uint64, q wire.AskPage) {
 	})
 }
 
-func (g *group) receivePage(page wire.Page) {
-	if m := g.n.mending; m != nil && m.g == g && m.askedAt != 0 && m.lacking[0].Matches(page.Data) {
+// receive takes a page for a group. The try may be nil.
+func (m *mending) receive(g *group, page wire.Page) {
+	if m != nil && m.g == g && m.askedAt != 0 && m.lacking[0].Matches(page.Data) {
 		m.got[m.lacking[0].No], m.lacking = page.Data, m.lacking[1:]
 		m.goOn()
 	}
@@ -112,7 +114,7 @@ func (g *group) receivePage(page wire.Page) {
 // finish makes a new copy, and installs it like any other.
 func (m *mending) finish() {
 	g, n := m.g, m.g.n
-	staged, open := n.files.NewCopy(g.id, g.replica, m.at.Version.Size), g.file.Remains()
+	staged, open := n.files.NewCopy(g.id, g.replica, m.at.Version.Size), files.Ruin{Of: g.file}.Remains()
 	var remains *pages.Remains
 	n.loop.Go(func() error {
 		remains = open()

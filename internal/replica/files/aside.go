@@ -69,7 +69,9 @@ func (a *Aside) Copies() []datadir.Copy { return a.copies }
 func (f *File) SetAside(reason string, removed, done func()) {
 	s, g := f.s, f.generation
 	f.Close()
-	f.retire()
+	Ruin{f}.forget()
+	f.setUnfolded(0)
+	f.become(obsolete)
 	f.Space.settle()
 	f.Watch() // until then, it must not hold the log
 	var attempt func()

@@ -110,7 +110,7 @@ func (f *File) damage(why error) {
 func (f *File) condemn() {
 	switch {
 	case f.state != damaged:
-		f.noteDamage()
+		Ruin{f}.note()
 		f.withdraw(damaged)
 	case f.forgone:
 		f.forgone = false

@@ -136,7 +136,9 @@ func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func(
 	old, g := f.generation, newGeneration(c.generation, index, c.version)
 	g.baseChanged = c.Changed
 	if old != nil {
-		f.retire()
+		Ruin{f}.forget()
+		f.setUnfolded(0)
+		old.become(obsolete)
 	}
 	f.generation, g.unpublished = g, unpublished
 	if r := c.repair; r != nil {
@@ -201,7 +203,9 @@ func (f *File) Publish(done func()) {
 // restart would bring it back.
 func (f *File) Destroy(done func()) {
 	f.closeForGood()
-	f.retire()
+	Ruin{f}.forget()
+	f.setUnfolded(0)
+	f.become(obsolete)
 	f.Space.settle()
 	f.s.dirty.Remove(f)
 	f.s.all.Remove(f)

@@ -11,29 +11,31 @@ import (
 // The base may move on later, and then the file's version is no longer that of the base.
 const metaDamagedAt = "damaged-at/"
 
-func (f *File) baseAndVersion() []byte {
-	return codec.AppendVersion(codec.AppendUints(nil, f.log.Base()), f.version)
+// A Ruin is what can be made of a file that may be damaged.
+type Ruin struct{ Of *File }
+
+func (r Ruin) key() string { return metaDamagedAt + r.Of.dir(r.Of.generation) }
+
+func (r Ruin) baseAndVersion() []byte {
+	return codec.AppendVersion(codec.AppendUints(nil, r.Of.log.Base()), r.Of.version)
 }
 
-func (f *File) noteDamage() { f.s.log.SetMeta(metaDamagedAt+f.dir(f.generation), f.baseAndVersion()) }
+func (r Ruin) note() { r.Of.s.log.SetMeta(r.key(), r.baseAndVersion()) }
 
-// retire makes the generation obsolete.
-func (f *File) retire() {
-	if key := metaDamagedAt + f.dir(f.generation); f.s.log.Meta(key) != nil {
-		f.s.log.SetMeta(key, nil)
+func (r Ruin) forget() {
+	if log := r.Of.s.log; log.Meta(r.key()) != nil {
+		log.SetMeta(r.key(), nil)
 	}
-	f.setUnfolded(0)
-	f.become(obsolete)
 }
 
 // Mendable returns the checkpoint of a damaged file, if the log still continues that.
-func (f *File) Mendable() (at pages.Position, ok bool) {
-	return f.logged(), f.state == damaged && f.quarantined &&
-		bytes.Equal(f.s.log.Meta(metaDamagedAt+f.dir(f.generation)), f.baseAndVersion())
+func (r Ruin) Mendable() (at pages.Position, ok bool) {
+	f := r.Of
+	return f.logged(), f.state == damaged && f.quarantined && bytes.Equal(f.s.log.Meta(r.key()), r.baseAndVersion())
 }
 
 // Remains returns what opens the file's, off the loop.
-func (f *File) Remains() func() *pages.Remains {
-	pool, dir, logged := f.s.pool, f.dir(f.generation), f.logged()
+func (r Ruin) Remains() func() *pages.Remains {
+	pool, dir, logged := r.Of.s.pool, r.Of.dir(r.Of.generation), r.Of.logged()
 	return func() *pages.Remains { return pool.Remains(dir, logged) }
 }
