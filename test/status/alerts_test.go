@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -130,6 +131,8 @@ func TestAlertsFireInPrometheus(t *testing.T) {
 	_, err = file.WriteAt([]byte("rotten bytes"), 50_000)
 	c.must(err)
 	c.must(file.Close())
+	// Rot changes no file's times. A file that is later than its manifest would be read at the start.
+	c.must(os.Chtimes(filepath.Join(filepath.Dir(file.Name()), "hashes"), time.Time{}, time.Now()))
 	n3.Start()
 	c.says(n1, "status", 0, "Healthy")
 	p.fires()
