@@ -36,7 +36,7 @@ func TestGarbageGetsTheMemoryThatIsFree(t *testing.T) {
 	part := min(machine.Memory(), 3<<30) / 20
 	live, overhead := 2*part, part
 	outside := machine.Account.Ceiling() - live - overhead - 5*part
-	if room := ceilingFor(live, overhead, outside) - live - overhead; room < live || room > 5*part {
+	if room := ceilingFor(live, overhead, outside) - live - overhead; room < 5*part/2 || room > 5*part {
 		t.Errorf("of %d MiB that are free, the limit leaves garbage %d", 5*part>>20, room>>20)
 	}
 	if growth := growthFor(live, outside, false); growth < 100 {

@@ -48,7 +48,7 @@ func TestFollowersKeepWhatALeaderThatAloneLacksTheStoreHasNotSaved(t *testing.T)
 		must(t, os.Remove(route))
 		for range 8 {
 			w.write(g, 100)
-			time.Sleep(4 * packEvery)
+			time.Sleep(3 * packEvery)
 			w.freeLog(g)
 		}
 		w.crash(0)

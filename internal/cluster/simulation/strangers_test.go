@@ -30,7 +30,6 @@ func TestARescueNeedsNoNodeOfAnotherCell(t *testing.T) {
 			}
 			silent := slices.Concat(mates[:c.mates], strangers[:c.strangers])
 			w.kill(silent...)
-			time.Sleep(2 * time.Second)
 			w.killNamed(home[1:])
 			time.Sleep(5 * time.Second)
 			p := w.running(w.byName[home[0]])
