@@ -2,6 +2,7 @@ package large
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -52,5 +53,36 @@ func TestASteadyReaderAtAFollowerGetsAllRows(t *testing.T) {
 	}
 	if rows != 1000*thousands {
 		t.Errorf("%d rows came, and then %.200s", rows, last)
+	}
+}
+
+func TestAWriteThatIsStagedEndsNoSnapshot(t *testing.T) {
+	c, n := startWithPages(t, harness.Options{Nodes: 1, Flags: []string{"--slow-sync", "5ms"}}, 60)
+	n.Stop() // or the first report would keep the whole filling, which is beyond the limit for old pages
+	n.Start()
+	c.WaitReady()
+	size := func() int64 {
+		var d struct{ Size int64 }
+		c.Eventually("it is described", func() error { return n.Admin(http.MethodGet, "/v1/databases/acme", nil, &d) })
+		return d.Size
+	}
+	before, written := size(), make(chan error, 1)
+	go func() { _, err := n.Exec("acme", "UPDATE big SET v = 3"); written <- err }()
+	var reports []*harness.Stream
+	var ended []error
+	for staged := int64(0); staged < 200<<20; staged += 15 << 20 {
+		for size() < before+staged && len(written) == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		report := &harness.Stream{Database: "acme"}
+		_, err := report.Run(n.Client, "BEGIN TRANSACTION READONLY", "SELECT v FROM big WHERE id = 1")
+		reports, ended = append(reports, report), append(ended, err)
+	}
+	for _, report := range reports {
+		_, err := report.Finish(n.Client, "SELECT v FROM big WHERE id = 50000")
+		ended = append(ended, err)
+	}
+	if err := errors.Join(ended...); err != nil {
+		t.Error(err)
 	}
 }
