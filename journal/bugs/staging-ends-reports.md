@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A query is pinned before the trailing staged steps (`Store.PinUnstaged`). If one snapshot keeps most of the memory, as just after such a write's commit, that one is ended first.
 
-**Test.** `pages.TestAWriteThatIsStagedEndsNoSnapshot`, `TestASnapshotThatKeepsALargeWriteGoesBeforeOlderOnes`.
+**Test.** `pages.TestAWriteThatIsStagedEndsNoSnapshot`, `TestASnapshotThatKeepsALargeWriteGoesBeforeOlderOnes`, and `large.TestAWriteThatIsStagedEndsNoSnapshot` on a real node.
 
 **Cost.** Each commit's header is parsed twice more. A report that begins between a large write's commit and its checkpoint can still pass the limit.

@@ -23,6 +23,23 @@ A test may require silence where an answer could lose writes. But if the silence
 | 4d669f2d: times are masked | Strict enough: no promise rests on those times, and wrong counts still fail at once. Its change to the simulator is stricter |
 | b56daff8: `workUntilVisited` sweeps again | Strict enough: only after the check of the catalog has failed and used up its half second, and at most ten times. Any other failure ends the sweeps |
 
+## Changes after 11b737d9
+
+Those that are not listed are as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| Followers got 20 s to copy what is unsaved, not 15. A rescue's nodes died 2 s apart | Weaker, and needless. Both are put back |
+| Garbage had to get two fifths of the free memory, not half | Weaker. It is half again, but on a fuller node than before: the fix gives at most 1.5 times the live heap |
+| `large.TestAWriteThatIsStagedEndsNoSnapshot` gave way to a test of `pages` | Weaker, since that does not show which pin a query takes. The old test still failed, rightly: its first report kept 225 MiB of earlier writes. It is back with a restart after those, passes, and fails on 0.1.0 |
+| A key's lifetime and many slow writes lost their real nodes. A returning node's history has another workload | The first two cover fewer layers. All three old tests passed once against the fixes |
+| 757df0cc: a cascade may follow a script of `@libsql/client` that left foreign keys off | Weaker. The calls of one expected failure must now cascade, so [that bug](../bugs/pragma-that-was-used-ends-with-its-stream.md) is fixed only for the Go, native and serverless clients |
+| The simulator swaps voters jointly | Its checks are as strict, but take majorities from the engine's own `Config.Quorum`. Only two scenes and one seed in four still force single changes |
+| Savers get 3 s to start after a power loss. Rot leaves a file's times alone | As strict: the gap and the alert are checked as before |
+
+Three more fixed bugs name a remainder that has no expected failure: [a lost pack after a regrouping](../bugs/fast-clock-hides-a-lost-pack.md),
+[a migration that a node of 0.1.0 accepts](../bugs/old-coordinator-migrates-an-import.md), and [an older file beside a touched manifest](../bugs/stop-exits-0-beside-an-older-file-alone.md).
+
 ## Losses "by design"
 
 Of the 13 in 0.1.0, nine have expected failures for what is left of them. The Go socket and FTS4's row id are fixed. A rescue that cannot fence is refused without `--lost-are-off`.
