@@ -59,6 +59,28 @@ func TestALargeDatabaseIsCopiedHoweverFastItIsWritten(t *testing.T) {
 	})
 }
 
+func TestASlowVoterCostsNoWrites(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.limits.Chunk = 1 << 10
+		s.restart(s.nodes...)
+		s.makeLeader(s.a)
+		s.c.crash(false)
+		s.outrun(s.db)
+		s.c.boot()
+		said := false
+		for end := s.now + 15*time.Second; s.now < end && s.err == nil; s.mend(s.c, s.a) {
+			s.link(s.c, s.a).clogged = true
+			s.grow(s.a, s.db, 16<<10)
+			s.run(100 * time.Millisecond)
+			s.check(!s.a.holdsWrites(), "writes are refused beside a sound majority")
+			said = said || strings.Contains(strings.Join(s.a.stats().Failures, ""), "stays behind")
+		}
+		s.check(said, "status does not say that a replica is behind")
+		level := func() bool { return s.status(s.c).Applied == s.status(s.a).Applied }
+		s.check(s.runUntil(time.Minute, level), "c stays behind after the writes have ended")
+	})
+}
+
 func TestWritesAreNotHeldForAReplicaThatGetsNowhere(t *testing.T) {
 	for _, stop := range []func(*scene){
 		func(s *scene) { s.d.crash(false) },

@@ -1,13 +1,19 @@
-# One follower behind a slow link has its database's writes refused
+# One follower behind a slow link had its database's writes refused
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of known issues.
 
 **How it showed.** A follower received 2 MB a second, and a client wrote more. About half of the writes got `NOT_APPLIED`, truly, beside a sound majority.
 
-**Cause.** A leader holds writes back so that a copy can gain on them. Otherwise the database would stay on two replicas for as long as the load lasts.
+**Cause.** A leader [holds writes back so that a copy can gain on them](hang6-rebuild-outrun-by-writes.md). A follower that is slower than the writes falls behind again as soon as it is level, so that never ended.
 
-**What is left to try.** Move that replica to a node with a sound link, or hold writes back only for a bounded time.
+**Fix.** The leader compares what was written with what the follower was sent (`catchup/retention.go`). A voter that was sent less is left behind, as a dead one is, and status names it.
+One that is fast enough to stay level is still waited for, once.
 
-**Test.** `sim.TestASlowReplicaCostsNoWrites`.
+A learner is always waited for. No rule can both take every write and fill a replica whose link carries less, and without the wait a move, a drain or a rebuild would never end.
+The test that expected this bug asked for both: it had the scene of `TestADatabaseIsCopiedHoweverFastItIsWritten`, with a learner. Its successor has a voter, as the report did.
+
+**Test.** `sim.TestASlowVoterCostsNoWrites`. On real nodes none of 2,766 writes was refused.
+
+**Cost.** Such a database has its latest writes on two disks for as long as the load lasts, and the slow link stays busy with copies that do not catch up.

@@ -15,7 +15,8 @@ const maxPatience = 4 * transferWait
 //
 // It keeps the entries that follow a file in memory while the file is sent, since the log may turn
 // over in less time than that takes. And once the group's writes have outrun a follower, it takes
-// only as many as that follower can gain on, until it is level.
+// only as many as that follower can gain on, until it is level. That would never end for a voter that
+// cannot take them as fast as they come, so such a one is left behind while they last, as if it were down.
 type Retention struct{ laggards []*laggard }
 
 // A laggard is a follower that has pulled, and has not been level since.
@@ -36,6 +37,11 @@ type laggard struct {
 	// chasing says that it has once failed to gain on the writes. Entries are slow to find in the log, so
 	// it gets one more try while the new ones are kept.
 	chasing bool
+
+	// surplus is by how many bytes the writes have exceeded what it was sent, since it was last found not to gain.
+	surplus int64
+	// tooSlow says that there was one then, so that it is not waited for.
+	tooSlow bool
 
 	outrun bool
 	// patience is how long it is waited for after each sign of progress, while it is outrun.
@@ -65,7 +71,7 @@ func (r *Retention) Forget(replica uint64) {
 // Wrote counts a write, and reports whether some follower is waited for.
 func (r *Retention) Wrote(now time.Duration, bytes, chunk int) (counted bool) {
 	for _, f := range r.laggards {
-		if f.holds(now) {
+		if f.surplus += int64(bytes); f.holds(now) {
 			f.credit, counted = f.credit-int64(min(bytes, chunk)), true
 			f.debt += int64(max(bytes-chunk, 0))
 		}
@@ -111,7 +117,7 @@ func (s *Sender) Retain(r *Retention, index uint64, tailBytes int) uint64 {
 // some size, all that is written until its end must also fit in memory.
 func (s *Sender) earn(f *laggard, bytes int, fileSize int64) {
 	share := min(1, float64(s.kept())/float64(max(fileSize, 1))) / 2
-	f.credit += int64(share * float64(bytes))
+	f.credit, f.surplus = f.credit+int64(share*float64(bytes)), f.surplus-int64(bytes)
 	if spare := f.credit - int64(s.o.Chunk); spare > 0 {
 		f.credit, f.debt = f.credit-spare, max(f.debt-spare, 0)
 	}
@@ -158,7 +164,7 @@ func (s *Sender) judge(l Leader, replica uint64, request wire.Pull) *laggard {
 	return f
 }
 
-// A heldGroup takes fewer writes for the sake of one follower.
+// A heldGroup takes fewer writes for the sake of one follower, or leaves it behind.
 type heldGroup struct {
 	leader   Leader
 	follower *laggard
@@ -169,7 +175,9 @@ func (s *Sender) hold(l Leader, f *laggard) {
 		return // every tenant depends on its writes, which are small
 	}
 	if !f.outrun {
-		f.outrun, f.patience, f.credit, f.debt = true, transferWait, 0, 0
+		m := l.Config().Member(f.replica)
+		f.tooSlow, f.surplus = f.surplus > 0 && m != nil && !m.Learner, 0
+		f.outrun, f.patience, f.credit, f.debt = !f.tooSlow, transferWait, 0, 0
 	}
 	f.advance(s.o.Loop.Now())
 	s.dropReleased()
@@ -181,22 +189,26 @@ func (s *Sender) hold(l Leader, f *laggard) {
 func (s *Sender) dropReleased() {
 	s.held = slices.DeleteFunc(s.held, func(h heldGroup) bool {
 		r, f := h.leader.Retention(), h.follower
-		return r == nil || r.find(f.replica) != f || !f.outrun ||
+		return r == nil || r.find(f.replica) != f || !f.outrun && !f.tooSlow ||
 			h.leader.Config().Member(f.replica) == nil
 	})
 }
 
-// Holding describes the databases that refuse writes for a follower's sake. It is empty if none does.
+// Holding describes the databases that refuse writes for a follower's sake, or leave it behind. It is empty if none does.
 func (s *Sender) Holding() string {
 	s.dropReleased()
 	held := slices.DeleteFunc(slices.Clone(s.held),
-		func(h heldGroup) bool { return !h.follower.holds(s.o.Loop.Now()) })
+		func(h heldGroup) bool { return !h.follower.holds(s.o.Loop.Now()) && !h.follower.tooSlow })
 	if len(held) == 0 {
 		return ""
 	}
-	config := held[0].leader.Config()
-	line := fmt.Sprintf("%s is written faster than it can be copied, and refuses some writes until "+
-		"its replica on %s is level", config.Name, config.Member(held[0].follower.replica).Node)
+	first := held[max(slices.IndexFunc(held, func(h heldGroup) bool { return h.follower.outrun }), 0)]
+	config, effect := first.leader.Config(), "refuses some writes until its replica on %s is level"
+	if first.follower.tooSlow {
+		effect = "its replica on %s stays behind; check that node's link and disk, or drain it"
+	}
+	line := fmt.Sprintf("%s is written faster than it can be copied, and "+effect,
+		config.Name, config.Member(first.follower.replica).Node)
 	if len(held) > 1 {
 		line += fmt.Sprintf(" (and %d more)", len(held)-1)
 	}
