@@ -18,6 +18,9 @@ and [the pace of checkpoints](recovered-disk-keeps-its-lowest-pace.md). A fourth
 once its syncs had been quick for 20 s. In run I it then moved 71 leaders in the 100 s after the recovery, against none in G, but 8,525 writes were refused after the
 first minute, which is 1.4%. The nodes still had 700 MB each to checkpoint, and began to ration again. So the backlog may matter more than where the leaders are.
 
+A fifth is kept: once a node refuses calls and no disk of the cell is slow or rationing, having been behind no longer spares a node leaders (`survey.ShortOfCPU`,
+`TestANodeThatIsShortOfCPUIsRelievedByDisksThatHaveRecovered`). That should end such refusals within seconds, but cannot prevent the first. It has not been run on slow disks.
+
 The 6 s for which a cold start is waited out (`database/diskwait.go`) stay: they probably give the longest refusals, of 6 to 8 s, but
 over ten minutes those are fewer than a hundredth, and a cold start on sound disks needs them.
 

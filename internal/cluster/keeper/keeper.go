@@ -229,10 +229,9 @@ func (r *round) assess() {
 	for _, n := range r.Cell {
 		r.checkDead(n)
 		if report := r.reports[n.Name]; report != nil {
-			// A node that is catching up would make a poor leader, and its figures are not yet
-			// true.
-			n.Shy = n.Shy || report.Warming || report.Stats.Recovering > maxMoves*len(r.Cell) ||
-				report.Stats.RecoveryBytes > shyBytes ||
+			// A node that is catching up would make a poor leader, and its figures are not yet true. But that
+			// takes minutes at peak, so while calls are refused it gets the databases that it has level.
+			n.Shy = n.Shy || report.Warming || r.catchesUp(n) && !survey.ShortOfCPU(r.reports) ||
 				report.Stats.Replaying+report.Stats.Cold > shyReplays
 			databases += report.Census.Databases
 			leaderless += max(0, report.Stats.Leaderless-report.Stats.Unavailable)
@@ -241,6 +240,11 @@ func (r *round) assess() {
 	r.calm = r.timing.calm(r.now, r.Cell, databases, leaderless)
 	r.Selective = r.timing.selective(r.now, r.Cell)
 	r.shed = r.timing.shed(r.now, r.Overloaded())
+}
+
+func (r *round) catchesUp(n *placement.Node) bool {
+	report := r.reports[n.Name]
+	return report != nil && (report.Stats.Recovering > maxMoves*len(r.Cell) || report.Stats.RecoveryBytes > shyBytes)
 }
 
 // checkDead marks a node as leaving once nobody in the cell has heard from it for DeadAfter,
@@ -342,6 +346,11 @@ func (r *round) look() {
 				g.Voters = append(g.Voters, r.node(m.Node))
 			}
 		}
+		for _, name := range s.Behind {
+			if n := r.node(name); r.catchesUp(n) {
+				g.Behind = append(g.Behind, n)
+			}
+		}
 		r.groups, r.byID[s.Group], crossCell = append(r.groups, g), s, crossCell || g.Home != r.Self.Cell
 	}
 	r.crossCell.Store(crossCell || len(r.nodes) > len(r.Cell))
@@ -382,7 +391,7 @@ func (r *round) holders() []string {
 func (r *round) updatePenalty() {
 	relief := false
 	for _, n := range r.Cell {
-		if report := r.reports[n.Name]; report != nil && n != r.Self && !n.Shy {
+		if report := r.reports[n.Name]; report != nil && n != r.Self && !n.Shy && !r.catchesUp(n) {
 			relief = relief || !report.Refusing
 		}
 	}

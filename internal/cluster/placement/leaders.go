@@ -67,7 +67,8 @@ func (s *scale) gap() float64    { return *s.figure(s.self) - s.least }
 func (s *scale) give(g *Group, weight float64, allowed func(*Node) bool) *Node {
 	var to *Node
 	for _, n := range g.Voters {
-		if s.room[n] > s.room[to] && weight <= 0.6*(*s.figure(s.self)-*s.figure(n)) && allowed(n) {
+		if s.room[n] > s.room[to] && weight <= 0.6*(*s.figure(s.self)-*s.figure(n)) && allowed(n) &&
+			!slices.Contains(g.Behind, n) {
 			to = n
 		}
 	}

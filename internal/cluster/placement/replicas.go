@@ -24,7 +24,8 @@ type Group struct {
 	ID      uint64
 	Want    []*Node // where it is or is going
 	Voters  []*Node
-	Moving  bool // its members are not yet Want
+	Behind  []*Node // those that cannot lead it yet
+	Moving  bool    // its members are not yet Want
 	Leading bool
 	Size    int64
 	Load    float64

@@ -46,12 +46,26 @@ func (r *Report) Deaf(all map[string]*Report) []string {
 // overloaded reports whether the node's disk is too slow for its load.
 func (r *Report) overloaded() bool { return r.Stats.DiskSlow || r.Stats.Throttling }
 
+// ShortOfCPU reports whether a node turns calls away although all of the cell's disks keep up. Nodes that are spared
+// leaders only as a precaution must then take their share.
+func ShortOfCPU(cell map[string]*Report) (short bool) {
+	for _, r := range cell {
+		if r.overloaded() {
+			return false
+		}
+		short = short || r.Refusing
+	}
+	return short
+}
+
 // noBetterOff reports whether the node's disk is overloaded, or has nothing to spare for a mate's that is
 // or has lately been. Overload has lulls, in which moving leaders would bring it back all the worse.
 // Saturation alone does not count, or a cell whose disks are always slow would never be levelled.
+// Having been behind does not count while the cell is short of CPU.
 func (r *Report) noBetterOff(cell map[string]*Report) bool {
+	spent := r.Stats.Saturated || r.Stats.Lagged && !ShortOfCPU(cell)
 	for _, mate := range cell {
-		if mate != r && (mate.overloaded() || mate.Stats.Lagged) && (r.Stats.Saturated || r.Stats.Lagged) {
+		if mate != r && (mate.overloaded() || mate.Stats.Lagged) && spent {
 			return true
 		}
 	}

@@ -62,6 +62,23 @@ func TestASaturatedNodeIsGivenNoLeadersWhileAMateIsOverloaded(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsShortOfCPUIsRelievedByDisksThatHaveRecovered(t *testing.T) {
+	type stats = multiraft.Stats
+	lagged, saturated, throttling := stats{Lagged: true}, stats{Lagged: true, Saturated: true}, stats{Throttling: true}
+	for name, c := range map[string]struct {
+		disks [3]stats
+		moves bool
+	}{
+		"all keep up":        {[3]stats{lagged, lagged, lagged}, true},
+		"its own is at work": {[3]stats{lagged, saturated, lagged}, false},
+		"a third throttles":  {[3]stats{lagged, lagged, throttling}, false},
+	} {
+		if moves := sheds(c.disks, "a"); moves != c.moves {
+			t.Errorf("%s: a leader moves: %v", name, moves)
+		}
+	}
+}
+
 // Overload leaves the leaders uneven, and at month end a node with too many is short of CPU.
 func TestACellIsLevelledAMinuteAfterItsDisksHaveRecovered(t *testing.T) {
 	var saturation load.Saturation
