@@ -16,6 +16,7 @@ type job struct {
 
 	admitted       bool              // by a leader that a majority has confirmed since it arrived
 	passedThrottle bool              // the node's throttle has let it through; any other call must ask if it proves large
+	gaveWay        bool              // see errDelaysOthers
 	needsWriter    bool              // it writes, or leaves a transaction open that may
 	staysInLine    bool              // it cannot overtake, or has run and cannot do so again
 	unrecorded     []byte            // the result from a reader, which only the writer can record under its key

@@ -87,15 +87,20 @@ func (l *large) mayOutgrow() bool {
 	return l.file == nil && l.t.repairState == checked && l.t.m.options.MayStage()
 }
 
-// runsAgain reports whether a call that has been undone was too large for its connection, and then gives it another
-// turn. If its transaction began in an earlier call, it learns there that it must start over.
+// runsAgain reports whether a call that has been undone was too large for its connection or its turn, and then gives it
+// another turn. If its transaction began in an earlier call, it learns there that it must start over.
 func (l *large) runsAgain(j *job, err error) bool {
-	if !errors.Is(err, pages.ErrTooLarge) || !l.mayOutgrow() || l.repeated == j {
+	switch {
+	case err == errDelaysOthers:
+		j.gaveWay = true
+	case errors.Is(err, pages.ErrTooLarge) && l.mayOutgrow() && l.repeated != j:
+		l.outgrown, l.repeated = true, j
+		l.t.m.outgrownAt.Store(l.t.group, l.t.m.now())
+	default:
 		return false
 	}
 	l.t.commit()
-	l.outgrown, l.repeated, j.arrived = true, j, l.t.m.now()
-	l.t.m.outgrownAt.Store(l.t.group, j.arrived)
+	j.arrived = l.t.m.now()
 	l.t.queue.pushFront(j)
 	return true
 }

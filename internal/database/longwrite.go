@@ -1,6 +1,7 @@
 package database
 
 import (
+	"errors"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/timeshare"
@@ -10,6 +11,9 @@ import (
 
 // longWrite is the processor time from which a call on the writer takes turns with other databases' calls.
 const longWrite = 8 * time.Millisecond
+
+// errDelaysOthers ends a call that has kept the earlier writes of its turn from their commit. It runs again after that.
+var errDelaysOthers = errors.New("the call needs a turn of its own")
 
 // tooManyWrites bounds the line. Each has a thread, and up to 8 MiB that it has borrowed from nobody. Most have far less, so
 // a burst of them may be longer while the memory that the node measures is small.
@@ -33,11 +37,16 @@ type writePacer struct {
 	at, clock time.Duration
 	// waitedElsewhere says that it has since waited for the disk or for memory.
 	waitedElsewhere bool
+	// givesWayAt is zero unless the turn has earlier writes, and the call can run again.
+	givesWayAt time.Duration
 }
 
 // run is [executor.run] on the tenant's connection.
 func (p *writePacer) run(t *tenant, x *executor, j *job, c conditions) ([]byte, *transaction, error) {
 	*p = writePacer{t: t, x: x, patience: t.m.options.writePatience}
+	if t.txn == nil && t.head.Unsealed() > 0 && !j.gaveWay {
+		p.givesWayAt = t.m.now() + t.m.options.TransactionTimeout/5
+	}
 	defer p.end()
 	return x.run(t, j, t.conn, c)
 }
@@ -55,6 +64,9 @@ func (p *writePacer) pace() error {
 	}
 	m, conn := p.t.m, p.t.conn
 	now, clock := m.now(), threadTime(thisThread)
+	if f := p.t.large.file; p.givesWayAt != 0 && (now > p.givesWayAt || f != nil && f.Spilled()) {
+		return errDelaysOthers
+	}
 	if p.at == 0 {
 		p.at, p.clock = now, clock
 	}

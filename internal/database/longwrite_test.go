@@ -79,3 +79,24 @@ func TestAWriteWithoutAKeyThatSpentItsTimeWaitingIsNotApplied(t *testing.T) {
 	h.expect("not_applied", "CREATE TABLE total AS SELECT sum(i) FROM u")
 	fs.delay.Store(0)
 }
+
+func TestALongWriteDoesNotHoldBackTheEarlierOnesOfItsTurn(t *testing.T) {
+	h := withTable(t, Options{MaxCallTime: time.Hour, IdleTimeout: time.Hour})
+	for range 3 { // on a busy machine the two may not share a turn
+		h.set(func() { h.frozen = true })
+		small := h.client().send("UPDATE t SET a = a + 1")
+		long := h.client().send("UPDATE t SET a = a + 100", endlessTable)
+		h.set(func() { h.frozen = false })
+		h.await("the small write is answered", func() bool { return len(small) > 0 })
+		h.client().check(small, "ok")
+		for len(long) == 0 {
+			for _, a := range h.m.Activities(0) {
+				h.m.Cancel(a.ID)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		h.client().check(long, "SQLITE_INTERRUPT SQLITE_INTERRUPT")
+		h.expect("ok", "UPDATE t SET a = a + 1") // so that the next is not taken for bulk work
+	}
+	h.expect("7", all)
+}
