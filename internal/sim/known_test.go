@@ -144,3 +144,10 @@ func (s *scene) losePowerAndStart(third func()) error {
 	third()
 	return breach(!s.written(s.db), "two sound replicas of three wait for an operator")
 }
+
+func TestASlowReplicaCostsNoWrites(t *testing.T) {
+	knownbug.Expect(t, "slow-learner-has-writes-refused", firstBreach(t, func(s *scene) error {
+		s.copyUnderWrites(30*time.Second, func() bool { return s.a.holdsWrites() || s.placed(s.db) })
+		return breach(s.a.holdsWrites(), "writes are refused beside a sound majority")
+	}))
+}

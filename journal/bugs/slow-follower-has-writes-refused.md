@@ -11,8 +11,7 @@ Status: fixed
 **Fix.** The leader compares what was written with what the follower was sent (`catchup/retention.go`). A voter that was sent less is left behind, as a dead one is, and status names it.
 One that is fast enough to stay level is still waited for, once.
 
-A learner is always waited for. No rule can both take every write and fill a replica whose link carries less, and without the wait a move, a drain or a rebuild would never end.
-The test that expected this bug asked for both: it had the scene of `TestADatabaseIsCopiedHoweverFastItIsWritten`, with a learner. Its successor has a voter, as the report did.
+[A learner is always waited for](slow-learner-has-writes-refused.md).
 
 **Test.** `sim.TestASlowVoterCostsNoWrites`. On real nodes none of 2,766 writes was refused.
 

@@ -46,6 +46,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [schema-limits.md](schema-limits.md): no statement may leave a database that cannot be opened.
 - [imports.md](imports.md): telling damage from what ordinary SQL leaves behind.
 - [fast-lane.md](fast-lane.md): one worker for short calls, and how long ones leave it.
+- [long-writes-take-turns.md](long-writes-take-turns.md): sharing a CPU so that some long writes finish.
 - [long-reads.md](long-reads.md): sharing what is left of the CPU among reports, and where they run.
 - [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
 - [spent-keys.md](spent-keys.md): three layouts for a day of keys on disk.
@@ -107,6 +108,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [tail-latency.md](tail-latency.md): why p99 was missed with CPU to spare.
 - [collector.md](collector.md): recycling calls and entries, for fewer garbage collections.
 - [sharing-the-disk.md](sharing-the-disk.md): keeping checkpoints, the kernel and a restart out of the log's way.
+- [charging-memory.md](charging-memory.md): charging rows and messages whose size is not known ahead.
 - [little-memory.md](little-memory.md): data that does not fit the page cache.
 - [vacuum.md](vacuum.md): the copies that a VACUUM held, and which could go.
 - [cold-memory.md](cold-memory.md): prefetching, and one copy of each page.
@@ -124,6 +126,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 
 **Testing**
 
+- [eased-tests.md](eased-tests.md): which changed tests are as strict as their promises need.
 - [simulator.md](simulator.md): a whole cluster from one seed.
 - [fault-tests.md](fault-tests.md): real processes under load while things fail.
 
