@@ -25,15 +25,13 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
-- [One bad page in each replica stops a database, though every page is sound on two disks](rot-in-three-different-pages-stops-a-database.md)
 - [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
-- [One follower behind a slow link has its database's writes refused](slow-follower-has-writes-refused.md)
+- [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
 - [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
 - [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
-- [The loss of a zone during a move stops the databases that are moving](zone-loss-during-a-move-stops-databases.md)
 
 **Fixed since 0.1.0**
 
@@ -45,6 +43,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A call that was sent straight to a leader whose read hung was never answered](call-to-a-node-whose-reads-hang-is-never-answered.md)
 - [A cancelled transaction committed](cancelled-transaction-runs-again.md)
 - [A folder that was carried to another cluster was read under today's rules](carried-migrations-leave-new-databases-empty.md)
+- [`salvage --choose` took a file that had been damaged on its way](choice-takes-a-file-damaged-on-its-way.md)
 - [A clone could erase from its original's archive, lock it, and revive its tokens](clone-changes-its-originals-archive.md)
 - [After a move to another bucket, each revocation said that it was not in the backup](closed-former-bucket-warns-on-every-revocation.md)
 - [COMMIT went on without a call that the node could not read](commit-after-a-failed-call-commits-half.md)
@@ -112,6 +111,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Disks without a free inode took a new database, which could then not be read](no-free-inode-leaves-a-database-unreadable.md)
 - [A node that died during an outage of the bucket took history with it that its followers had had](node-dies-while-the-bucket-is-away.md)
 - [A node that joined while the bucket was away spooled nothing](node-that-joins-in-an-outage-spools-nothing.md)
+- [A node that returned at peak led nothing, while the others refused calls](node-that-returns-at-peak-leads-nothing.md)
 - [An object that had once been missing was never used again](object-that-was-missing-once-is-disowned.md)
 - [The scope observe saw tenants' values](observe-reads-rows-in-migration-failures.md)
 - [During an upgrade, a node of 0.1.0 migrated an import that was to be left alone](old-coordinator-migrates-an-import.md)
@@ -142,12 +142,14 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [`backup rekey` locked the archive on a store that answers 403 for a missing object](rekey-locks-out-credentials-for-one-prefix.md)
 - [A cursor that came through a third node lost its rows after two minutes](relay-ends-a-paused-cursor.md)
 - [`node remove` discarded the changes that waited in the node's spool](removal-discards-the-spool.md)
+- [A dead node was removed though it had the last sound file of `_root` or the directory](removal-reads-no-system-database.md)
 - [A socket that had renewed its token lost its cursor](renewed-token-loses-its-cursor.md)
 - [A recovery after a rehearsal ran a withdrawn migration](repeated-recovery-runs-a-withdrawn-migration.md)
 - [After two restores, replicas differed unnoticed, and the last copy of a write was destroyed](replicas-differ-unnoticed-after-two-restores.md)
 - [The backup confused databases that had had the same name](rescue-deletes-a-live-namesake.md)
 - [A rescue dropped the databases that only the backup had](rescue-of-a-lost-cell-ignores-the-backup.md)
 - [A rescue dropped all that the backup had, for one damaged pack](rescue-passes-over-a-backup-with-one-bad-pack.md)
+- [A rescue passed over a damaged copy that had got further, and did not say so](rescue-passes-over-a-damaged-copy-in-silence.md)
 - [A rescue passed over two copies with every write, because their disks were marked as forked](rescue-prefers-a-stale-replica-to-its-own-history.md)
 - [A rescue returned to a history that had been given up, or obeyed its deletions](rescue-prefers-an-abandoned-history.md)
 - [No database could be rescued while a node of another cell was down](rescue-waits-for-an-unrelated-node.md)
@@ -163,18 +165,22 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A cluster that was rolled back by one write saved a chain that could not be restored](rolled-back-cluster-mixes-two-histories.md)
 - [Rot in a database's last entry set all of a node's replicas aside](rot-in-a-last-entry-sets-all-replicas-aside.md)
 - [One flipped bit in a temporary file reached all three replicas](rot-in-a-temporary-file-changes-all-replicas.md)
+- [One bad page in each replica stopped a database, though every page was sound on two disks](rot-in-three-different-pages-stops-a-database.md)
 - [One bad file in the spool cost the backup sound changes](rotten-spool-file-destroys-a-sound-pack.md)
 - [Rows committed behind a BEGIN whose text was never stored](rows-behind-an-unstored-begin-commit.md)
+- [A salvage lacked acknowledged writes that two disks held between them](salvage-lacks-a-split-write.md)
 - [A salvage chose an abandoned history, a deleted database or a stale copy, and exited 0](salvage-prefers-a-history-that-was-given-up.md)
 - [A transaction on a stream that closes was acknowledged, and rolled back](script-without-commit-is-acknowledged-and-lost.md)
 - [A script that was started over during a failover left its stream refusing](serverless-start-over-is-refused-for-good.md)
 - [The shell's next transaction joined one whose COMMIT had not run](shell-joins-a-transaction-whose-commit-never-ran.md)
 - [At a terminal without a width, the shell dropped part of a paste](shell-without-a-width-drops-pasted-lines.md)
 - [The simulation of the control plane hung now and then](simulation-hangs-on-a-mutex.md)
+- [One follower behind a slow link had its database's writes refused](slow-follower-has-writes-refused.md)
 - [Slow downloads of large rows got a node killed](slow-readers-of-large-rows-kill-a-node.md)
 - [A few slow, small messages made a node drop other tenants' results](slow-small-messages-drop-neighbours-results.md)
 - [Long writes that shared a CPU all ran out of time](slow-writes-at-once-all-time-out.md)
 - [A small log filled up for good with its replicas' own records](small-log-is-full-for-good.md)
+- [A small write waited for the long one behind it](small-write-waits-for-the-long-one-behind-it.md)
 - [`PRAGMA max_page_count` showed no limit on a snapshot](snapshot-shows-no-size-limit.md)
 - [With two sound replicas running, only a rescue ended an outage](sound-majority-needs-accept-data-loss.md)
 - [A split of the directory lost usage after a clock had been ahead](split-after-a-fast-clock-loses-usage.md)
@@ -205,6 +211,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After a move between cells, a verification passed a database that could not be restored](verify-skips-the-former-cells-packs.md)
 - [A browser's own repeat applied a write twice](web-client-applies-one-write-twice.md)
 - [With all its databases busy, an overloaded node mostly collected garbage](wide-overload-ends-in-collecting-garbage.md)
+- [The loss of a zone during a move stopped the databases that were moving](zone-loss-during-a-move-stops-databases.md)
 
 **Fixed in 0.1.0**
 
