@@ -39,7 +39,7 @@ func (x *executor) wordForOthers() sqlite.KeysWord {
 	s, word := &x.stream, x.conn.Refills().KeysWord()
 	used := s.session.NoForeignKeys && x.conn.Commits() != x.commits
 	// The others' documents say that each script has a connection of its own.
-	unaware := s.client != AnyClient
+	unaware := s.client != AnyClient || x.pipeline.Baton == nil && x.vain.Statements == 1 && x.vain.requests == 1
 	switch {
 	case x.call.ReadOnly || x.call.System:
 	case x.refusedOff:

@@ -133,7 +133,7 @@ func (t *Tracker) anyBound() bool {
 }
 
 // bind ties the transaction of a response, if any, to the connection that will carry it.
-func (t *Tracker) bind(v Visit, call, response []byte) []byte {
+func (t *Tracker) bind(v Visit, statement statement, response []byte) []byte {
 	t.mu.Lock()
 	c := t.direct[v.Conn]
 	t.mu.Unlock()
@@ -146,7 +146,7 @@ func (t *Tracker) bind(v Visit, call, response []byte) []byte {
 		response, a.left = readToTheEnd(response)
 	}
 	if a.left != noRows {
-		a.rows = statementOf(v, call)
+		a.rows = statement
 	}
 	baton := hrana.BatonOf(response, cursor)
 	a.bound = database.InTransaction(baton)

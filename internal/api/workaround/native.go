@@ -33,7 +33,7 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 		baton, body = bare, withBaton(bare, rest)
 	}
 	// Its statements come as a batch, get_autocommit, and perhaps close.
-	intent := intentOf(x.Kind, body)
+	intent, statement := intentOf(x.Kind, body), statementOf(v, rest) // now, or the call would be held twice
 	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() &&
 		v.Request.URL.Query().Get("transactions") != "yes" {
 		x.Body = database.Native.Sign(body)
@@ -47,7 +47,7 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 		r = t.send(x, database.Native, body)
 	}
 	if r.Problem == nil {
-		r.Body = t.bind(v, rest, r.Body)
+		r.Body = t.bind(v, statement, r.Body)
 	}
 	return r
 }
