@@ -47,7 +47,8 @@ type statement uint64
 
 func statementOf(v Visit, call []byte) statement {
 	h := fnv.New64a()
-	fmt.Fprintf(h, "%s %s %s", hostOf(v.Conn), v.Request.URL.Path, sqlOf(call))
+	fmt.Fprintf(h, "%s %s ", hostOf(v.Conn), v.Request.URL.Path)
+	h.Write(sqlOf(call))
 	return statement(h.Sum64() | 1)
 }
 
