@@ -158,7 +158,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 			return err
 		}
 		restored = Restored{c.Name, reached}
-		f.life = h.Group
+		f.life = heirOf(ctx, b, a, h.Database, cmp.Or(at.Time, reached.Time), since)
 		return b.createCopy(ctx, source, c, f, settings, founded)
 	})
 	return restored, err
