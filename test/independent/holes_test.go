@@ -40,7 +40,7 @@ func TestStepLostOnItsWay(t *testing.T) {
 			c.await("the rows to be read", func() bool { // a read that the reset has cut says nothing of them
 				var read *call
 				read, rows = cl.answer(db, "", "SELECT x FROM t")
-				return read.Code == ""
+				return read.Code != "OUTCOME_UNKNOWN"
 			})
 			if len(rows) != 0 && len(rows) != 3 || len(rows) == 0 && codes[3] == "" {
 				t.Errorf("VIOLATION three inserts and COMMIT got %q, and left %v", codes, rows)
