@@ -80,6 +80,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A change of leader made the backup `behind` for a moment](handover-is-called-behind.md)
 - [A harmless view slowed every statement](harmless-view-slows-every-statement.md)
 - [Status said "Healthy" just after writes were refused for room](healthy-after-a-refusal-for-room.md)
+- [Status said "Healthy" before a move out of a zone was over](healthy-before-a-move-out-of-a-zone-is-over.md)
 - [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
 - [The import of a folder left out dumps and holds](import-of-a-folder-leaves-out-its-dumps.md)
 - [An import started a migration after its withdrawal](import-starts-a-migration-after-its-withdrawal.md)

@@ -6,7 +6,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // Question asks a node about its replicas.
@@ -109,18 +108,19 @@ func (l Local) describe(s *multiraft.Status, withVoters bool) health.Replica {
 			r.Voters = append(r.Voters, health.Voter{Node: m.Node, Fault: l.fault(s, m.Node), Swap: m.Swap})
 		}
 	}
-	r.OneZone = l.zoned && withVoters && l.needOneZone(r.Voters)
+	r.OneZone = l.zoned && l.needsOneZone(&s.Config)
 	return r
 }
 
-func (l Local) needOneZone(voters []health.Voter) bool {
-	zones := make([]string, 0, 8) // which stays off the heap
-	for _, v := range voters {
-		if n := l.Topology.Node(v.Node); n != nil && v.Swap != membership.Outgoing {
-			zones = append(zones, n.Zone)
-		}
-	}
-	return health.NeedsOneZone(zones)
+// needsOneZone reports whether a group could not elect without some zone. During a swap that takes the old voters too.
+func (l Local) needsOneZone(c *multiraft.Config) bool {
+	return slices.ContainsFunc(c.Members, func(m multiraft.Member) bool {
+		lost := l.Topology.Node(m.Node)
+		return lost != nil && !c.Quorum(func(voter multiraft.Member) bool {
+			n := l.Topology.Node(voter.Node)
+			return n != nil && n.Zone != lost.Zone
+		})
+	})
 }
 
 func (l Local) fault(s *multiraft.Status, node string) health.Fault {

@@ -68,6 +68,7 @@ func (sums *Sums) key(s *multiraft.Status, minded bool) []byte {
 	note(s.Leader, minded, s.Leading, s.Damaged, s.Config.Placed(), votes(s))
 	for _, m := range s.Config.Members {
 		note(m.Node, m.Learner, slices.Contains(s.Lost, m.Node), slices.Contains(s.Behind, m.Node))
+		k = append(k, byte(m.Swap))
 	}
 	sums.buffer = k
 	return k

@@ -87,7 +87,7 @@ type Replica struct {
 	Leading       bool `json:",omitempty"`
 	Deleted       bool `json:",omitempty"`
 	Moving        bool `json:",omitempty"`
-	// OneZone says that the Voters have no majority without one of the cluster's zones.
+	// OneZone says that the voters that it knows of have no majority without one of the cluster's zones.
 	OneZone bool `json:",omitempty"`
 	// Fault is its own, as far as it knows.
 	Fault Fault `json:",omitempty"`
@@ -142,7 +142,8 @@ func (r *Replica) quorumWithout(faults ...Fault) bool {
 
 // Judge returns the condition of a database from all of its replicas that answered, of which there
 // is at least one, and the replica that knows most. A sleeping leader does not hear that a follower
-// has lost its replica or found it damaged, so each voter has to speak for itself too.
+// has lost its replica or found it damaged, so each voter has to speak for itself too. And one that has not
+// heard that a move is over would still ask the old voters to elect it.
 func Judge(replicas []Replica, copies int) (Condition, Replica) {
 	best := slices.MaxFunc(replicas, func(a, b Replica) int {
 		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.rank(), b.rank()),
@@ -156,6 +157,7 @@ func Judge(replicas []Replica, copies int) (Condition, Replica) {
 			v.Fault = Absent
 		} else {
 			v.Fault = max(v.Fault, replicas[own].Fault)
+			best.OneZone = best.OneZone || replicas[own].OneZone
 		}
 	}
 	return best.Believed(copies), best

@@ -77,11 +77,19 @@ type Part struct {
 	Unconfirmed    int64
 }
 
+// oneZoneWeight is more than any group has voters, so that those who differ from their leader on whether the
+// group needs a zone do not confirm it.
+const oneZoneWeight = 64
+
 // Part returns the replica's. voting says that it takes itself for a voter.
 func (r *Replica) Part(voting bool, copies int) Part {
 	p := Part{Behind: voting && r.Fault == Behind}
+	weight := int64(1)
+	if r.OneZone {
+		weight = oneZoneWeight
+	}
 	if voting && r.Fault == Sound || p.Behind {
-		p.Unconfirmed--
+		p.Unconfirmed -= weight
 	}
 	if !r.Leading {
 		return p
@@ -89,7 +97,7 @@ func (r *Replica) Part(voting bool, copies int) Part {
 	p.Condition, p.Moving = r.Believed(copies), r.Moving
 	for _, v := range r.Voters {
 		if v.Fault != Absent {
-			p.Unconfirmed++
+			p.Unconfirmed += weight
 		}
 	}
 	return p

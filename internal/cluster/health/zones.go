@@ -13,12 +13,6 @@ func Zoned(zones []string) bool {
 	return slices.ContainsFunc(zones, func(zone string) bool { return zone != zones[0] })
 }
 
-// NeedsOneZone reports whether voters in these zones lose their majority with one of the zones.
-func NeedsOneZone(zones []string) bool {
-	_, most := commonest(zones)
-	return len(zones)-most < len(zones)/2+1
-}
-
 // commonest returns the zone that is listed most often, the first by name if several are.
 func commonest(zones []string) (zone string, count int) {
 	for _, z := range zones {

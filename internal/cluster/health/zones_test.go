@@ -34,13 +34,3 @@ func TestACellThatAZoneWouldStopIsNotHealthy(t *testing.T) {
 		}
 	}
 }
-
-func TestVotersThatNeedOneZone(t *testing.T) {
-	for zones, want := range map[string]bool{
-		"abc": false, "aab": true, "abcab": false, "aaabc": true, "abca": true, "abcd": false,
-	} {
-		if got := NeedsOneZone(strings.Split(zones, "")); got != want {
-			t.Errorf("voters in %s: %v", zones, got)
-		}
-	}
-}
