@@ -54,9 +54,17 @@ var cache = struct {
 // once that has returned true, the result means nothing. Nor does it if borrow refuses the memory of a large pattern,
 // which a statement keeps for as long as stop has it wait.
 func Match(expr, text string, borrow func(bytes int64) bool, stop func() bool) (bool, error) {
-	c, err := compile(expr)
-	if err != nil || c.memory > freeSize && !borrow(int64(c.memory)*bytesPerSize) {
-		return false, err
+	cache.RLock()
+	c, cached := cache.byText[expr]
+	cache.RUnlock()
+	if !cached {
+		var err error
+		if c, err = compile(expr); err != nil || stop() {
+			return false, err
+		}
+	}
+	if c.memory > freeSize && !borrow(int64(c.memory)*bytesPerSize) {
+		return false, nil
 	}
 	if len(text)*c.size <= stride {
 		return c.MatchString(text), nil
@@ -64,13 +72,8 @@ func Match(expr, text string, borrow func(bytes int64) bool, stop func() bool) (
 	return c.MatchReader(&stoppable{text: strings.NewReader(text), cost: c.size, stop: stop}), nil
 }
 
-func compile(expr string) (compiled, error) {
-	cache.RLock()
-	c, ok := cache.byText[expr]
-	cache.RUnlock()
-	if ok {
-		return c, nil
-	}
+// compile also caches the result.
+func compile(expr string) (c compiled, _ error) {
 	if len(expr) > maxLength {
 		return c, errTooLarge
 	}

@@ -1,6 +1,7 @@
 package pattern
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"runtime"
@@ -88,3 +89,12 @@ func TestAPatternMeansTheSameWithoutItsCaptures(t *testing.T) {
 }
 
 func lend(int64) bool { return true }
+
+func TestACompilationIsFollowedByAChanceToStop(t *testing.T) {
+	asked, expr := 0, fmt.Sprint(rand.Uint64())
+	for range 2 {
+		if _, err := Match(expr, "", lend, func() bool { asked++; return false }); err != nil || asked != 1 {
+			t.Errorf("it has asked %d times: %v", asked, err)
+		}
+	}
+}
