@@ -49,6 +49,8 @@ func (x *executor) wordForOthers() sqlite.KeysWord {
 	case s.session.NoForeignKeys && x.vain.leavesKeysOff && unaware,
 		s.client.dropsStreams() && (used || s.session.NoForeignKeys && word == sqlite.KeysOff && s.inTransaction()):
 		return sqlite.KeysMissed
+	case used && x.vain.leavesKeysOff && x.vain.requests == 1 && x.vain.keysOffOutside: // as of executeMultiple()
+		return sqlite.KeysOff
 	case used:
 		return sqlite.KeysOn
 	case x.phase == closed || s.onSocket: // which closes its streams unseen

@@ -1,12 +1,15 @@
 package database
 
 import (
+	"bytes"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 const keysOff, keysOn = "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON"
@@ -120,4 +123,16 @@ func TestADatabaseThatIsClosedRemembersItsClients(t *testing.T) {
 	if reply := <-h.submit(Call{Body: GoDriver.Sign(body("", "DELETE FROM c"))}); reply.Status != NotApplied {
 		t.Errorf("the write behind the BEGIN got %s", reply.Body)
 	}
+}
+
+func TestARefillAfterAScriptThatLeftForeignKeysOffKeepsTheChildren(t *testing.T) {
+	h := newFamily(t, "CASCADE")
+	h.expect("ok ok", sequence(keysOff+"; UPDATE p SET name = 'b'; CREATE TABLE copy AS SELECT * FROM p"), closeStream)
+	h.expect("SQLITE_CONSTRAINT 1 ok", "DELETE FROM p", "SELECT count(*) FROM c", closeStream)
+
+	var broken error
+	if reply := <-h.client().send("REPLACE INTO p SELECT * FROM copy", closeStream); !bytes.Contains(reply.Body, []byte("SQLITE_CONSTRAINT")) {
+		broken = errors.New("a REPLACE has cascaded")
+	}
+	knownbug.Expect(t, "script-leaves-foreign-keys-off-for-no-later-call", broken)
 }
