@@ -44,6 +44,7 @@ type fakeHost struct {
 	deltaBytes int
 
 	holdsStaging bool // no step of a large write is admitted
+	keepsTail    bool // nor is the cutting off of what one has staged
 	receipts     receipts.Store
 }
 
@@ -294,8 +295,12 @@ func (t *fakeLeadership) Admit(write bool) error {
 
 func (t *fakeLeadership) AdmitInPlace() error {
 	t.h.mu.Lock()
-	inPlace := t.h.inPlace
+	inPlace, refuses := t.h.inPlace, t.h.keepsTail
+	t.h.keepsTail = false
 	t.h.mu.Unlock()
+	if refuses {
+		return multiraft.ErrOverloaded
+	}
 	return t.Admit(!inPlace)
 }
 

@@ -188,3 +188,30 @@ func cancelStaging(t *testing.T, key string) {
 	}
 	h.expectLarge(30000)
 }
+
+func TestWhatAFailedWriteHasStagedDoesNotRaiseTheSizeLimit(t *testing.T) {
+	h := withLargeTable(t, Options{MaxSize: 14 << 20})
+	h.set(func() { h.paused = true })
+	reply := h.client().send(updateLarge, closeStream)
+	for range 16 {
+		h.awaitCommits(1)
+		var c fakeCommit
+		h.set(func() {
+			c, h.commits = h.commits[0], nil
+			h.apply(c)
+		})
+		c.done(nil)
+	}
+	h.awaitCommits(1)
+	h.set(func() { h.keepsTail = true })
+	h.depose(multiraft.ErrUnknown, true)
+	h.client().check(reply, NotLeader.String())
+	for range 3 {
+		h.expect("ok SQLITE_FULL ok", "UPDATE big SET n = n + 1 WHERE id = 1", "INSERT INTO big (text) VALUES (zeroblob(2e6))", closeStream)
+	}
+	h.set(func() {
+		if h.tail() < 4<<20 {
+			t.Error("the pages are no longer staged")
+		}
+	})
+}

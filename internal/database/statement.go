@@ -355,7 +355,10 @@ func (x *executor) columns(s *sqlite.Stmt) (cols []hrana.Col, size int, _ error)
 	cols = make([]hrana.Col, s.ColumnCount())
 	for i := range cols {
 		c := &cols[i]
-		c.Name, c.DeclType = s.ColumnName(i)
+		if c.Name, c.DeclType = s.ColumnName(i); !utf8.ValidString(c.Name) || !utf8.ValidString(c.DeclType) {
+			return nil, 0, &sqlite.Error{Code: "SQLITE_MISMATCH", Message: fmt.Sprintf("the name or type of column %.80q of the result "+
+				"is not UTF-8; read it by position, as in WITH t (a, b) AS (SELECT * FROM ...) SELECT +a, +b FROM t", c.Name)}
+		}
 		size += len(`{"name":"","decltype":null},`) + hrana.EscapedSize(c.Name) + hrana.EscapedSize(c.DeclType)
 		if err := x.makeRoom(size); err != nil {
 			return nil, 0, err

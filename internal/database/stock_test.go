@@ -99,6 +99,12 @@ func TestTotalChangesCountsWhatAFullTextTableWritesLate(t *testing.T) {
 	compareWithStock(t, 32)
 }
 
+// In these a read that touches no table moves to a new connection while foreign keys are deferred.
+func TestADeferralOutlastsAChangeOfConnection(t *testing.T) {
+	compareWithStock(t, 19)
+	compareWithStock(t, 26)
+}
+
 func compareWithStock(t *testing.T, seed uint64) {
 	rng, h := rand.New(rand.NewPCG(seed, 0)), newFake(t, Options{})
 	h.keyed("k").expect("ok ok", sequence(twinSchema), closeStream)
@@ -203,7 +209,9 @@ func (w *twin) ask(call []string) string {
 	w.baton = response.Baton
 	var answers []string
 	for _, a := range response.Answers {
-		if a.Err != nil {
+		if a.Err != nil && strings.HasSuffix(a.Err.Message, errOtherStream.Message) {
+			answers = append(answers, "cannot "+strings.ToLower(call[len(answers)])+" - no transaction is active")
+		} else if a.Err != nil {
 			answers = append(answers, strings.TrimPrefix(a.Err.Message, a.Err.Code+": "))
 		} else {
 			answers = append(answers, summary(a.Result, nil))

@@ -369,6 +369,27 @@ static int bind(sqlite3_stmt *s, const uint8_t *p, int count) {
 	return rc;
 }
 
+// fl_load_value reports whether there was memory for it. A value needs no protection on one thread.
+int fl_load_value(fl_value *v, sqlite3_value *from) {
+	switch (v->type = sqlite3_value_type(from)) {
+	case SQLITE_INTEGER:
+		v->integer = sqlite3_value_int64(from);
+		break;
+	case SQLITE_FLOAT:
+		v->real = sqlite3_value_double(from);
+		break;
+	case SQLITE_TEXT:
+		v->bytes = sqlite3_value_text(from);
+		v->size = sqlite3_value_bytes(from);
+		return v->bytes != 0;
+	case SQLITE_BLOB:
+		v->size = sqlite3_value_bytes(from);
+		v->bytes = sqlite3_value_blob(from);
+		return v->bytes || !v->size;
+	}
+	return 1;
+}
+
 static int load_row(fl_conn *c, sqlite3_stmt *s) {
 	int count = c->row_width = sqlite3_column_count(s);
 	if (count > c->row_capacity) {
@@ -381,23 +402,7 @@ static int load_row(fl_conn *c, sqlite3_stmt *s) {
 		c->row_capacity = count;
 	}
 	for (int i = 0; i < count; i++) {
-		fl_value *v = &c->row[i];
-		sqlite3_value *column = sqlite3_column_value(s, i); // which needs no protection on one thread
-		switch (v->type = sqlite3_value_type(column)) {
-		case SQLITE_INTEGER:
-			v->integer = sqlite3_value_int64(column);
-			break;
-		case SQLITE_FLOAT:
-			v->real = sqlite3_value_double(column);
-			break;
-		case SQLITE_TEXT:
-		case SQLITE_BLOB:
-			v->bytes = v->type == SQLITE_TEXT ? sqlite3_column_text(s, i)
-			                                  : sqlite3_column_blob(s, i);
-			if (!v->bytes && sqlite3_errcode(c->db) == SQLITE_NOMEM) return SQLITE_NOMEM;
-			v->size = sqlite3_value_bytes(column);
-			break;
-		}
+		if (!fl_load_value(&c->row[i], sqlite3_column_value(s, i))) return SQLITE_NOMEM;
 	}
 	return SQLITE_ROW;
 }

@@ -84,6 +84,7 @@ typedef struct {
 	int rolled_back; // the whole transaction, on purpose or not
 	int stopped;
 	int watched, saw_smallest; // see smallest.go
+	int rechecks; // see recheck.go
 	int took_string; // SQLite has taken a name in double quotes for one: see quotes.go
 	int counting; // it is an INSERT, UPDATE or DELETE
 	int64_t changes_before; // SQLite's own counters when it began
@@ -138,6 +139,8 @@ int fl_install_allocator(void);
 void fl_release_memory(void);
 int fl_install_vfs(void);
 int fl_install_jsonb(sqlite3 *db);
+int fl_load_value(fl_value *v, sqlite3_value *from);
+fl_value fl_new_value(fl_conn *c, int column);
 int fl_install_options(sqlite3 *db);
 int fl_install_regexp(fl_conn *c);
 void fl_watch(fl_conn *c, int on);

@@ -13,7 +13,6 @@ import "C"
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"runtime"
 	"runtime/cgo"
 	"sync"
@@ -98,6 +97,7 @@ type Conn struct {
 	pageSize    int64
 
 	settings, sizeLimit string // the PRAGMAs that reopen must repeat
+	limited             limitedSize
 	reopened            int
 }
 
@@ -318,19 +318,6 @@ func (c *Conn) Writing() bool {
 // does not carry to another connection.
 func (c *Conn) Defers() bool { return c.deferring }
 
-// LimitSize makes writes fail with SQLITE_FULL that would grow the database beyond size bytes.
-func (c *Conn) LimitSize(size int64) error {
-	if c.StartClock(0); c.pageSize == 0 {
-		err := c.Query("PRAGMA page_size", nil, func(row *Stmt) { c.pageSize = row.Column(0).Int })
-		if err != nil {
-			return err
-		}
-	}
-	pages := min(max(size/c.pageSize, 1), math.MaxInt32)
-	c.sizeLimit = fmt.Sprintf("PRAGMA max_page_count = %d", pages)
-	return c.configureWith(c.sizeLimit)
-}
-
 // A Session is all that SQL can learn of, or leave in, a connection outside a transaction.
 // Sessions can therefore take turns on a connection, and move between connections.
 type Session struct {
@@ -360,6 +347,7 @@ func (c *Conn) Enter(s Session) {
 	c.chosen, c.refill.ignored, c.refill.word = s.ChoseForeignKeys, s.IgnoredKeysOff, NoWord
 	c.setSwitches(s.Switches)
 	if s.DeferForeignKeys {
+		readSchema(c)
 		c.fault = cmp.Or(c.fault, c.configureWith("PRAGMA defer_foreign_keys = ON"))
 		c.deferring = true
 	}

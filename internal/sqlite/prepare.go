@@ -46,6 +46,7 @@ func (c *Conn) Inspect(sql []byte) (*Stmt, error) { return c.compileOnly(sql) }
 // never runs, so the authorizer has it ignore such a PRAGMA everywhere but here.
 func (c *Conn) set(pragma string) error {
 	c.forgetStatements() // the flags are compiled into them
+	readSchema(c)
 	c.guard.setting = true
 	defer func() { c.guard.setting = false }()
 	s, err := c.compileOnly([]byte(pragma))
@@ -58,6 +59,10 @@ func (c *Conn) set(pragma string) error {
 	}
 	return cmp.Or(c.fault, err)
 }
+
+// readSchema comes before foreign keys are deferred. A new connection would do so with its next statement, and that
+// read would end the deferral. An error is left for that statement to meet.
+func readSchema(c *Conn) { _ = c.guard.joins.learn(c) }
 
 func (c *Conn) compileOnly(sql []byte) (*Stmt, error) {
 	if sql = sqltext.SkipEmpty(sql); len(sql) == 0 {

@@ -27,6 +27,15 @@ func (c *Conn) setOption(o option, on bool) (restore func()) {
 // privileged runs one statement outside the sandbox, on the session's clock. The statement is not
 // cached, where a tenant could find it, and leaves the session's counters as they were.
 func (c *Conn) privileged(sql string, row func(*Stmt), args ...string) error {
+	values := make([]Value, len(args))
+	for i, arg := range args {
+		values[i] = Value{Type: Text, Bytes: []byte(arg)}
+	}
+	return runPrivileged(c, sql, row, values)
+}
+
+// runPrivileged is privileged for each of some lists of arguments.
+func runPrivileged(c *Conn, sql string, row func(*Stmt), runs ...[]Value) error {
 	was, rowid, changes, total := c.guard.off, c.c.last_rowid, c.c.changes, c.c.total_changes
 	defer func() {
 		c.guard.off, c.c.last_rowid, c.c.changes, c.c.total_changes = was, rowid, changes, total
@@ -37,12 +46,13 @@ func (c *Conn) privileged(sql string, row func(*Stmt), args ...string) error {
 		return err
 	}
 	defer s.Release()
-	values := make([]Value, len(args))
-	for i, arg := range args {
-		values[i] = Value{Type: Text, Bytes: []byte(arg)}
+	for _, args := range runs {
+		more, err := s.start(args)
+		if err := s.drain(more, err, row); err != nil {
+			return err
+		}
 	}
-	more, err := s.start(values)
-	return s.drain(more, err, row)
+	return nil
 }
 
 // runAll runs privileged statements until one fails.

@@ -1,4 +1,5 @@
 // The hooks that look for the number of schema/smallest.go in the rows that a statement writes.
+// They also tell recheck.go of each.
 
 #include "_cgo_export.h"
 #include "bridge.h"
@@ -23,6 +24,10 @@ static void after_write(void *arg, int op, const char *schema, const char *table
 static void before_write(
 	void *arg, sqlite3 *db, int op, const char *schema, const char *table, sqlite3_int64 from, sqlite3_int64 to
 ) {
+	if (op != SQLITE_DELETE && ((fl_conn *)arg)->rechecks) {
+		FL_SHIELD;
+		goWrites(((fl_conn *)arg)->self, (char *)table, to);
+	}
 	if (op == SQLITE_DELETE || to) return; // a table WITHOUT ROWID is given zero
 	for (int i = 0; i < sqlite3_preupdate_count(db); i++) {
 		sqlite3_value *v;
@@ -34,6 +39,16 @@ static void before_write(
 	}
 }
 #endif
+
+// fl_new_value returns one of the row that is about to be written, or NULL if it cannot.
+fl_value fl_new_value(fl_conn *c, int column) {
+#if FL_SEES_VALUES
+	sqlite3_value *from;
+	fl_value v = {0};
+	if (!sqlite3_preupdate_new(c->db, column, &from) && fl_load_value(&v, from)) return v;
+#endif
+	return (fl_value){.type = SQLITE_NULL};
+}
 
 // fl_watch sets or removes the hooks. They are not left on, since the second makes DELETE go row by row.
 void fl_watch(fl_conn *c, int on) {

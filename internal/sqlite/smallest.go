@@ -19,11 +19,13 @@ type watchlist struct {
 	edition   int        // rises whenever that is emptied
 	tentative bool       // a rollback could undo a definition that was looked at
 	rollbacks C.uint64_t // the connection's count when that was last checked
+	written   writtenRows
 }
 
 type watchedTable struct {
-	how   schema.Watch
-	probe *Stmt // if ByRowID
+	how     schema.Watch
+	probe   *Stmt // if ByRowID
+	recheck *schema.Recheck
 }
 
 func (w *watchlist) forget() {
@@ -40,6 +42,9 @@ func (w *watchlist) find(c *Conn, name string) (table watchedTable, err error) {
 	table, known := w.tables[name]
 	if known {
 		return table, nil
+	}
+	if table.recheck, err = c.Schema().Recheck(name); err != nil {
+		return table, err
 	}
 	var probe string
 	if table.how, probe, err = c.Schema().Watch(name); err == nil && table.how == schema.ByRowID {
@@ -79,13 +84,13 @@ func (s *Stmt) watch() error {
 	if s.watchedUntil > w.edition || s.IsExplain() {
 		return nil
 	}
-	s.watched = schema.Unwatched
+	s.watched, s.rechecks = schema.Unwatched, false
 	for _, name := range s.writes {
 		table, err := w.find(c, name)
 		if err != nil {
 			return err
 		}
-		s.watched = max(s.watched, table.how)
+		s.watched, s.rechecks = max(s.watched, table.how), s.rechecks || table.recheck != nil
 	}
 	s.watchedUntil = w.edition + 1
 	return nil

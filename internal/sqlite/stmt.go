@@ -64,6 +64,7 @@ type Stmt struct {
 	readOnly     bool
 	rollsBack    bool // on purpose
 	counts       bool // see counters.go
+	rechecks     bool // see recheck.go
 	mayAct       bool // it may have the action of a foreign key
 	system       bool
 	private      bool // compiled by QueryPrivate
@@ -129,6 +130,11 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 	if len(c.refill.stakes) > 0 && c.Autocommit() {
 		c.refill.stakes = nil
 	}
+	if !s.readOnly && s.verb != BeginWrite {
+		if err := c.limited.renew(c); err != nil {
+			return false, err
+		}
+	}
 	switch s.verb {
 	case Commit, MayEnd:
 		if len(c.refill.stakes) > 0 && !s.rollsBack {
@@ -180,7 +186,10 @@ func (s *Stmt) start(args []Value) (bool, error) {
 		c.args = packed
 	}
 	c.guard.refusal, c.c.counting = "", cBool(s.verb == Change)
-	c.c.watched = cBool(s.watched != schema.Unwatched)
+	c.c.watched, c.c.rechecks = cBool(s.watched != schema.Unwatched || s.rechecks), cBool(s.rechecks)
+	if s.rechecks {
+		c.watchlist.written = writtenRows{}
+	}
 	rc := C.fl_start(c.c, s.s, (*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
 	if s.recompiled != c.c.recompiled {
 		s.recompiled, s.Memo = c.c.recompiled, nil
@@ -224,6 +233,9 @@ func (s *Stmt) stepped(rc C.int) (bool, error) {
 	} else if !more && (s.watched == schema.Blindly || s.watched != schema.Unwatched && c.c.saw_smallest != 0) {
 		err = s.settle(err)
 	}
+	if !more && s.rechecks {
+		err = s.recheck(err)
+	}
 	return more, err
 }
 
@@ -261,7 +273,10 @@ func (s *Stmt) Text(i int) string { return string(s.Column(i).Bytes) }
 
 // Column returns a value of the current row. Its bytes are valid until the next step.
 func (s *Stmt) Column(i int) Value {
-	v := &unsafe.Slice(s.conn.c.row, s.conn.c.row_capacity)[i]
+	return valueOf(&unsafe.Slice(s.conn.c.row, s.conn.c.row_capacity)[i])
+}
+
+func valueOf(v *C.fl_value) Value {
 	switch t := Type(v._type); t {
 	case Integer:
 		return Value{Type: t, Int: int64(v.integer)}

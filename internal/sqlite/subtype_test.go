@@ -180,3 +180,30 @@ func TestNoCheckMaySeeASubtype(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderCheckPassesNoRowThatBreaksIt(t *testing.T) {
+	const check, sound, broken = `CHECK (json_array(doc) ->> '$[0].cents' NOT NULL OR doc = "none")`, "'none'", `json('{"cents":5}')`
+	for _, definition := range []string{
+		"t (k UNIQUE, doc " + check + ")", "t (k UNIQUE, rowid, oid, _rowid_, doc " + check + ")",
+		"t (v AS (1), doc, j DEFAULT x'', k TEXT, PRIMARY KEY (k, j), " + check + ") WITHOUT ROWID",
+	} {
+		for _, sql := range []string{
+			"INSERT INTO t (k, doc) VALUES (2, ?)", "UPDATE t SET k = 3, doc = ? RETURNING k", "UPDATE t SET doc = ?",
+			"INSERT OR FAIL INTO t (k, doc) VALUES (2, ?), (1, 'none')",
+			"CREATE TABLE u (a); CREATE TRIGGER g AFTER INSERT ON u BEGIN REPLACE INTO t (k, doc) VALUES (1, ?); END; INSERT INTO u VALUES (1)",
+			"WITH n (i) AS (VALUES (2) UNION ALL SELECT i + 1 FROM n WHERE i < 12000) INSERT INTO t (k, doc) " +
+				"SELECT i % 11999, 'none' FROM n WHERE true ON CONFLICT DO UPDATE SET doc = ?",
+		} {
+			for _, doc := range []string{sound, broken} {
+				c := open(t, new(memFile))
+				if err := c.runAll("CREATE TABLE "+definition, "INSERT INTO t (k, doc) VALUES (1, 'none')"); err != nil {
+					t.Fatal(err)
+				}
+				got := ask(c, strings.Replace(sql, "?", doc, 1))
+				if err := c.Fault(); (err != nil) != (doc == broken) || err != nil && !strings.Contains(err.Error(), "CHECK constraint") {
+					t.Errorf("%s; %s with %s: %s, %v", definition, sql, doc, got, err)
+				}
+			}
+		}
+	}
+}

@@ -38,22 +38,35 @@ func (c DB) Watch(name string) (_ Watch, probe string, _ error) {
 	if len(inputs) == 0 {
 		return Unwatched, "", err
 	}
-	keyed := false
-	err = c.Query("PRAGMA main.index_info("+sqltext.Quoted(table.Name)+")", func(result.Row) { keyed = true })
-	if keyed || err != nil { // only a table WITHOUT ROWID passes for an index
+	if keyed, err := c.lacksRowID(table.Name); keyed || err != nil {
 		return ByValues, "", err
 	}
 	columns, err := c.columns(table.Name)
+	rowid := rowIDName(columns)
+	if rowid == "" {
+		return Blindly, "", err
+	}
+	for i, input := range inputs {
+		inputs[i] = sqltext.Quoted(input)
+	}
+	return ByRowID, fmt.Sprintf("SELECT 1 FROM main.%s NOT INDEXED WHERE %s = ? AND %s IN (%s)",
+		sqltext.Quoted(table.Name), rowid, smallest, strings.Join(inputs, ", ")), err
+}
+
+// lacksRowID relies on this: only a table WITHOUT ROWID passes for an index.
+func (c DB) lacksRowID(table string) (keyed bool, err error) {
+	err = c.Query("PRAGMA main.index_info("+sqltext.Quoted(table)+")", func(result.Row) { keyed = true })
+	return keyed, err
+}
+
+// rowIDName returns a name of the rowid that no column has taken, or "".
+func rowIDName(columns []column) string {
 	for _, rowid := range []string{"rowid", "oid", "_rowid_"} {
 		if !slices.ContainsFunc(columns, func(c column) bool { return sqltext.SameName(c.name, rowid) }) {
-			for i, input := range inputs {
-				inputs[i] = sqltext.Quoted(input)
-			}
-			return ByRowID, fmt.Sprintf("SELECT 1 FROM main.%s NOT INDEXED WHERE %s = ? AND %s IN (%s)",
-				sqltext.Quoted(table.Name), rowid, smallest, strings.Join(inputs, ", ")), err
+			return rowid
 		}
 	}
-	return Blindly, "", err
+	return ""
 }
 
 // Settle repairs tables to which the number may have been written. It reads all of each, and returns those

@@ -100,11 +100,14 @@ func (c DB) checkChecks(table string) error {
 	if !c.IsNewSQL() {
 		return nil
 	}
-	var expressions []string
+	return generatedColumns(table).check(checksOf(table), nil)
+}
+
+func checksOf(table string) (expressions []string) {
 	for _, check := range sqltext.Clauses(table, "CHECK") {
 		expressions = append(expressions, check.Of(table))
 	}
-	return generatedColumns(table).check(expressions, nil)
+	return expressions
 }
 
 // childColumns returns the columns that the FOREIGN KEYs among these constraints bind.
