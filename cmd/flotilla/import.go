@@ -31,8 +31,9 @@ type importer struct {
 	whole                    bool
 	appliedThrough           string
 
-	ran      tally           // of the migrations that the imported databases got
-	salvaged *salvage.Report // nil unless a salvage wrote the files
+	ran        tally           // of the migrations that the imported databases got
+	salvaged   *salvage.Report // nil unless a salvage wrote the files
+	knownPasts map[string]bool // by that
 }
 
 func dbImport(r *remote) *cobra.Command {
@@ -176,6 +177,8 @@ func (im *importer) findSalvage(dir string) (err error) {
 	im.salvaged, err = salvage.ReportOn(dir)
 	if im.salvaged != nil && im.salvaged.Holds == nil && !im.incomplete {
 		return errors.New("nothing was imported. " + holdsUnknown + " Then add --incomplete")
+	} else if im.salvaged != nil {
+		im.knownPasts = im.salvaged.KnownPasts()
 	}
 	return err
 }
@@ -188,7 +191,8 @@ func (im *importer) create(ctx context.Context, name string, source *exports.Sou
 		}
 	}
 	past := cluster.Past{
-		AppliedThrough: im.appliedThrough, Exported: source.Listed() || im.salvaged != nil, Unknown: source.PastUnknown,
+		AppliedThrough: im.appliedThrough, Exported: source.Listed() || im.salvaged != nil,
+		Unknown: source.PastUnknown || im.salvaged != nil && !im.knownPasts[source.Name()],
 	}
 	ran, err := im.ImportWith(ctx, name, source, source.Size(), past)
 	im.ran.add(ran)

@@ -28,8 +28,9 @@ type (
 	}
 	holds struct {
 		Held []string `json:"held"`
-		// PastUnknown are those that may have had migrations of which they have no record.
-		PastUnknown []string `json:"past_unknown,omitempty"`
+		// PastUnknown are those that may have had migrations of which they have no record. It is nil if
+		// release 0.1.0 began the export, and then any may have.
+		PastUnknown []string `json:"past_unknown,omitzero"`
 	}
 	entry struct {
 		Name string `json:"name"`

@@ -112,7 +112,10 @@ func (s *Set) RecordHolds(names []string, pastUnknown ...string) error {
 			held = append(held, name)
 		}
 	}
-	return s.append(holds{held, slices.Concat(pastUnknown, s.earlier.PastUnknown)})
+	if s.earlier.PastUnknown == nil && len(s.earlier.entries) > 0 {
+		return s.append(holds{Held: held})
+	}
+	return s.append(holds{held, append([]string{}, slices.Concat(pastUnknown, s.earlier.PastUnknown)...)})
 }
 
 // Add exports a database, or checks and keeps the file that an earlier run made of it.

@@ -55,7 +55,8 @@ func Open(path string, m *Manifest) (*Source, error) {
 			s.Close()
 			return nil, err
 		}
-		if s.listed, s.PastUnknown = true, slices.Contains(m.PastUnknown, name); slices.Contains(m.Held, name) {
+		s.listed, s.PastUnknown = true, m.PastUnknown == nil || slices.Contains(m.PastUnknown, name)
+		if slices.Contains(m.Held, name) {
 			s.heldAs = name
 		}
 	}
@@ -67,6 +68,9 @@ func (s *Source) Held(name string) bool { return name != "" && s.heldAs == name 
 
 // Listed reports whether a manifest vouches that the file is as a cluster exported it.
 func (s *Source) Listed() bool { return s.listed }
+
+// Name returns that of the file, less its directory and suffix.
+func (s *Source) Name() string { return strings.TrimSuffix(filepath.Base(s.paths[1]), Suffix) }
 
 // Dir returns the directory in which the file really lies.
 func (s *Source) Dir() string { return filepath.Dir(s.paths[1]) }

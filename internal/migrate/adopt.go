@@ -33,7 +33,9 @@ const (
 	// startLedger fails if there is one.
 	startLedger  = `CREATE TABLE ` + ledgerTable
 	writeAdopted = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, 'before ' || datetime('now'))`
-	listAdopted  = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at GLOB 'before *'`
+	// listAdopted has all rows of release 0.1.0 too, which did not mark those that it adopted.
+	listAdopted = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at GLOB 'before *' OR applied_at = datetime(applied_at)`
+	listRun     = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at NOT GLOB 'before *'`
 	// doubtTable marks a copy whose database has since been adopted, or is waiting for that.
 	doubtTable = "libsql_flotilla_unknown_past"
 	markDoubt  = "CREATE TABLE IF NOT EXISTS " + doubtTable + " (unused)"
@@ -100,7 +102,11 @@ func Through(marks []Mark, last string) ([]Mark, error) {
 }
 
 func adopting(marks []Mark) []hrana.Statement {
-	steps := []hrana.Statement{hrana.SQL(takeLock), hrana.SQL(startLedger), hrana.SQL("DROP TABLE IF EXISTS " + doubtTable)}
+	return recording(marks, hrana.SQL(takeLock), hrana.SQL(startLedger), hrana.SQL("DROP TABLE IF EXISTS "+doubtTable))
+}
+
+// recording ends a transaction with some marks.
+func recording(marks []Mark, steps ...hrana.Statement) []hrana.Statement {
 	for _, mark := range marks {
 		steps = append(steps, hrana.SQL(writeAdopted, mark.Name, mark.Checksum))
 	}
@@ -111,9 +117,11 @@ func adopting(marks []Mark) []hrana.Statement {
 type Adoption struct {
 	Database string `json:"database"`
 	Applied  []Mark `json:"applied"`
+	// Amend says that it is also for a database that was said to have had fewer, and has run none since.
+	Amend bool `json:"amend,omitempty"`
 }
 
-// Adopt reports whether it has given the database a ledger. It may be repeated.
+// Adopt reports whether it has given the database a ledger, or amended that. It may be repeated.
 func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, err error) {
 	if a.Applied == nil || slices.ContainsFunc(a.Applied, func(m Mark) bool {
 		return !validName.MatchString(m.Name) || !validChecksum.MatchString(m.Checksum)
@@ -131,13 +139,25 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, err err
 			m.cluster.Directory().NoteSchemas(ctx, []directory.Entry{db})
 		}
 	}()
-	if ledger, err := m.ledger(ctx, db); err != nil || ledger != nil {
+	ledger, err := m.ledger(ctx, db)
+	lacking := slices.DeleteFunc(slices.Clone(a.Applied), func(m Mark) bool { return ledger[m.Name] != "" })
+	if err != nil || ledger != nil && len(lacking) == 0 {
 		return false, systemsql.Harmless(err)
 	}
 	if tables, err := m.firstColumn(ctx, db, listTables); err != nil || len(tables) == 0 {
 		return false, systemsql.Harmless(err)
 	}
-	_, err = m.exec(ctx, db, adopting(a.Applied)...)
+	steps := adopting(a.Applied)
+	if ledger != nil {
+		if ran, err := m.firstColumn(ctx, db, listRun); err != nil || len(ran) > 0 {
+			return false, systemsql.Harmless(err)
+		} else if !a.Amend {
+			return false, fmt.Errorf("%w: an earlier --applied-through said that it has not had %s, which would therefore run. "+
+				"If that was a mistake, add --skip %s. If not, leave out --applied-through", cluster.ErrRefused, lacking[0].Name, db.Name)
+		}
+		steps = recording(lacking, hrana.SQL(takeLock)) // which fails if one has run meanwhile
+	}
+	_, err = m.exec(ctx, db, steps...)
 	if r, refused := err.(refusal); refused {
 		return false, fmt.Errorf("%w: %w", cluster.ErrRefused, r)
 	}

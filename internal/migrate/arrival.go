@@ -34,7 +34,7 @@ func persist(ctx context.Context, step func() error) error {
 	return err
 }
 
-// Prepare gives the released migrations to a file that is about to be served under a name, up to one that it refuses.
+// Prepare gives the migrations that are due to a file that is about to be served under a name, up to one that it refuses.
 // It opens the file only if there are any, and writes to room what they add to the disk. bookmark, unless it is empty,
 // is that of the file's state, to which they can then be undone. After an error the file is of no use.
 func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer,
@@ -66,19 +66,25 @@ func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.
 // a hold or a withdrawal could have been answered since its last reading.
 func (m *Migrator) dueTo(ctx context.Context, name string) func() (history, error) {
 	var c *catalog
+	var chosen choice
 	var readAt time.Time
 	return func() (_ history, err error) {
 		if time.Since(readAt) >= staleLimit {
 			err = persist(ctx, func() (err error) {
 				readAt = time.Now()
-				c, err = m.readingForNew(ctx, name)
+				if c, err = m.readingForNew(ctx, name); err == nil {
+					chosen, err = m.choice(ctx, c.history)
+				}
 				return err
 			})
 		}
 		if err != nil || c.holds(name) {
 			return nil, err
 		}
-		return c.uncontested(), nil
+		if h := c.uncontested(); len(h) < len(c.released()) {
+			return h, nil
+		}
+		return chosen.dueTo(name, c.history), nil
 	}
 }
 
@@ -151,7 +157,12 @@ func (m *Migrator) CatchUp(ctx context.Context, database string) error {
 func (m *Migrator) bringLevel(ctx context.Context, database string) error {
 	return persist(ctx, func() error {
 		c, err := m.readingForNew(ctx, database)
-		if err != nil || len(c.released()) == 0 {
+		if err != nil {
+			return err
+		}
+		chosen, err := m.choice(ctx, c.history)
+		due := chosen.dueTo(database, c.history)
+		if err != nil || len(due) == 0 {
 			return err
 		}
 		if err := m.catchUps.Acquire(ctx, 1); err != nil {
@@ -160,7 +171,7 @@ func (m *Migrator) bringLevel(ctx context.Context, database string) error {
 		defer m.catchUps.Release(1)
 		entry, err := within(ctx, func(ctx context.Context) (directory.Entry, error) { return m.find(ctx, database) })
 		if err == nil {
-			err = m.visitAll(ctx, c.released(), []directory.Entry{entry})
+			err = m.visitAll(ctx, due, []directory.Entry{entry})
 		}
 		if errors.Is(err, cluster.ErrNotFound) || err == errStopped && c.holds(database) {
 			return nil

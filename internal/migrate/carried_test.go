@@ -27,7 +27,7 @@ func TestOnlyARunUnderTheEarlierRulesIsTakenForOne(t *testing.T) {
 		f.old = old
 		f.create("ran", noTable)
 		f.create("adopted", table)
-		must(f.Adopt(t.Context(), Adoption{"adopted", []Mark{{m.Name, m.checksum()}}}))
+		must(f.Adopt(t.Context(), Adoption{Database: "adopted", Applied: []Mark{{m.Name, m.checksum()}}}))
 		must(0, f.submit(m.Name, m.SQL))
 		f.workUntilVisited()
 		if had := must(f.hadEarlier(t.Context(), m)); had != old {

@@ -125,7 +125,8 @@ func (h history) statuses(census map[directory.Class]int) []Status {
 		} else if r.stage == released && s.Remaining() == 0 {
 			s.State = StateDone
 		}
-		s.Replaceable = s.State != StateRunning && s.Done == 0 && s.refusedBy > 0
+		// The refusal that has paused it goes with its database, and no recovery brings it back.
+		s.Replaceable = s.State != StateRunning && s.Done == 0 && (s.refusedBy > 0 || r.stage == paused && s.WaitsFor == "")
 		statuses[i] = s
 	}
 	return statuses

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -415,6 +416,9 @@ func (m *Migrator) skip(ctx context.Context, h history, db cluster.Ref) error {
 	}
 	if entry.State != directory.Live || entry.Schema.Refused != last.id {
 		return fmt.Errorf("%w: %q has not failed at %q", cluster.ErrRefused, db.Name, last.name)
+	}
+	if strings.HasPrefix(entry.Schema.Refusal, leftAlone) { // with a ledger it would get all the others
+		return fmt.Errorf("%w: %q has not tried %q, and is %s", cluster.ErrRefused, db.Name, last.name, entry.Schema.Refusal)
 	}
 	empty := script{name: last.name, checksum: last.checksum, spellings: last.spellings}
 	allowed := func() error {

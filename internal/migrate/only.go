@@ -94,6 +94,15 @@ func (m *Migrator) choice(ctx context.Context, h history) (choice, error) {
 	return c, nil
 }
 
+// dueTo returns the part of h that is released, or that a name was chosen for.
+func (c choice) dueTo(name string, h history) history {
+	n := len(h.released())
+	for n < len(h) && slices.Contains(c[name], h[n].id) {
+		n++
+	}
+	return h[:n]
+}
+
 // A chosenDatabase comes with the migrations that it is to have for now.
 type chosenDatabase struct {
 	directory.Entry
@@ -116,11 +125,11 @@ func (m *Migrator) chosen(ctx context.Context, c *catalog, h history) (all []cho
 		} else if err != nil {
 			return nil, err
 		}
-		n := len(h.released())
-		for n < len(h) && slices.Contains(choice[name], h[n].id) && !c.holds(name) {
-			n++
+		due := choice.dueTo(name, h)
+		if c.holds(name) {
+			due = h.released()
 		}
-		all = append(all, chosenDatabase{entry, choice[name], h[:n]})
+		all = append(all, chosenDatabase{entry, choice[name], due})
 	}
 	return all, err
 }
@@ -151,6 +160,7 @@ func (m *Migrator) countChosen(ctx context.Context, c *catalog, h history, statu
 				continue
 			}
 			s := &statuses[i]
+			s.Replaceable = s.Replaceable && s.refusedBy > 0
 			if s.Only++; db.Schema.Migrated >= r.id {
 				s.OnlyDone++
 			} else if db.lacks(r.id) {

@@ -1,6 +1,12 @@
 package migrate
 
-import "testing"
+import (
+	"io"
+	"slices"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
 
 func TestChosenDatabasesGetAMigrationThatWaitsBehindAPause(t *testing.T) {
 	f := startFleet(t)
@@ -36,4 +42,26 @@ func TestAMigrationOnTrialCannotBeKeptToSomeDatabases(t *testing.T) {
 	if s := f.work(); s.State != StateDone {
 		t.Errorf("%+v", s)
 	}
+}
+
+func TestAFileIsDueWhatItsNameWasChosenFor(t *testing.T) {
+	f, ctx := startFleet(t), t.Context()
+	f.create("acme", "SELECT 1")
+	must(0, f.Submit(ctx, Submission{Migration: Migration{"1", table}}, "acme"))
+	f.work()
+	file := must(disk.NewTemp(t.TempDir()))
+	defer file.Close()
+	expect := func(name string, want ...string) {
+		t.Helper()
+		if got := must(f.Pending(ctx, name, file)); !slices.Equal(got, want) {
+			t.Errorf("%s would get %q, and not %q", name, got, want)
+		}
+	}
+	expect("acme", "1")
+	expect("globex")
+	must(0, f.Prepare(ctx, "acme", func() (*disk.Temp, error) { return file, nil }, io.Discard, ""))
+	expect("acme")
+	must(0, f.Withdraw(ctx, "1"))
+	must(0, f.submit("2", insert))
+	expect("globex", "2") // which is on trial
 }

@@ -69,6 +69,6 @@ func TestBeforeTheUpgradeAnImportIsAdoptedFirst(t *testing.T) {
 	if err := f.submit("1", insert); !errors.Is(err, cluster.ErrRefused) {
 		t.Errorf("while 0.1.0 could run it: %v", err)
 	}
-	must(f.Adopt(ctx, Adoption{"acme", []Mark{}}))
+	must(f.Adopt(ctx, Adoption{Database: "acme", Applied: []Mark{}}))
 	must(0, f.submit("1", insert))
 }

@@ -191,10 +191,18 @@ func withdrawnIn(catalogs []json.RawMessage) map[string]bool {
 	return names
 }
 
-// Pending returns the released migrations that a file, which has been a database, would get under a name.
+// Pending returns the migrations that a file, which has been a database, would or might get under a name.
 func (m *Migrator) Pending(ctx context.Context, name string, f *disk.Temp) (pending []string, _ error) {
 	c, err := m.readingNow(ctx, name)
-	if err != nil || c.holds(name) || len(c.released()) == 0 {
+	if err != nil || c.holds(name) {
+		return nil, err
+	}
+	choice, err := m.choice(ctx, c.history)
+	n := len(choice.dueTo(name, c.history))
+	for trying := n == len(c.released()); trying && n < len(c.history) && c.history[n].stage == onTrial; {
+		n++
+	}
+	if err != nil || n == 0 {
 		return nil, err
 	}
 	var ledger map[string]string
@@ -205,7 +213,7 @@ func (m *Migrator) Pending(ctx context.Context, name string, f *disk.Temp) (pend
 			return err
 		})
 	}
-	for _, r := range c.released() {
+	for _, r := range c.history[:n] {
 		if ledger[r.name] == "" {
 			pending = append(pending, r.name)
 		}

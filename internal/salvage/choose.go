@@ -105,6 +105,7 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 		}
 		report.Copies = append(report.Copies, best.Copy)
 	}
+	report.markKnownPasts(reports...)
 	return report, out.finish(report)
 }
 

@@ -15,6 +15,8 @@ type Listing struct {
 	Abandoned []uint64 `json:"abandoned,omitempty"`
 	// Rescued have passed their name on to a successor.
 	Rescued []uint64 `json:"rescued,omitempty"`
+	// PastUnknown may have had migrations of which they have no record.
+	PastUnknown []uint64 `json:"past_unknown,omitempty"`
 }
 
 // listings is all that the salvaged copies of the directory say. A replica that was away does not

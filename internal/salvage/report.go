@@ -87,6 +87,8 @@ type Copy struct {
 	// of them up to Index.
 	Changes string `json:"changes,omitempty"`
 	Changed uint64 `json:"changed,omitempty"`
+	// PastKnown says that the directory lists its group, and not as one that another tool may have migrated.
+	PastKnown bool `json:"past_known,omitempty"`
 	// Problems are the reasons not to trust it.
 	Problems []string `json:"problems,omitempty"`
 

@@ -58,6 +58,7 @@ func Run(ctx context.Context, from, to disk.FS, o Options) (*Report, error) {
 	markDeleted(copies)
 	report := &Report{Copies: name(copies), Problems: found.problems}
 	report.Holds = chooseRoot(report.roots(Input{})).Holds
+	report.markKnownPasts(*report)
 	return report, out.finish(report)
 }
 

@@ -63,6 +63,34 @@ func (r *Report) Held(name string) bool {
 	return r != nil && r.Holds != nil && slices.Contains(*r.Holds, name)
 }
 
+// markKnownPasts goes by the copies of the directory in some reports.
+func (r *Report) markKnownPasts(from ...Report) {
+	listed, doubted := map[uint64]bool{}, map[uint64]bool{}
+	for _, report := range from {
+		for _, c := range report.Copies {
+			for _, group := range c.Listing.Live {
+				listed[group] = true
+			}
+			for _, group := range c.Listing.PastUnknown {
+				doubted[group] = true
+			}
+		}
+	}
+	for i, c := range r.Copies {
+		r.Copies[i].PastKnown = listed[c.Group] && !doubted[c.Group]
+	}
+}
+
+// KnownPasts says of each name whether all its copies are PastKnown.
+func (r *Report) KnownPasts() map[string]bool {
+	known := map[string]bool{}
+	for _, c := range r.Copies {
+		others, seen := known[c.Name]
+		known[c.Name] = c.PastKnown && (others || !seen)
+	}
+	return known
+}
+
 // ReportOn returns the report of the salvage that wrote dir, as its output or as a folder in that.
 // It returns nil if none did, and an error if that salvage was interrupted.
 func ReportOn(dir string) (*Report, error) {

@@ -6,18 +6,15 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Open**, and so among the [known issues](../../README.md#known-issues)
 
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
-- [A column's name that is not UTF-8 is shown with U+FFFD](column-name-that-is-not-utf8-is-changed.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
 - [A crash loses the last seconds of usage](crash-loses-usage.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
-- [A database that 0.1.0 imported before any migration gets them all](import-of-the-last-release-gets-every-migration.md)
 - [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
-- [A `CHECK` from an import or an earlier release can pass a row that breaks it](older-check-sees-a-subtype.md)
 - [Among three, a restart within 10 s of another machine's death waits for an operator](one-dead-machine-of-three-stops-a-restart.md)
 - [Some of SQLite is refused](promise2-parts-of-sqlite-are-refused.md)
 - [A recovery from a bucket that was rolled back exits 0](recovery-from-a-rolled-back-bucket-exits-0.md)
@@ -25,6 +22,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
+- [After `executeMultiple()` has left foreign keys off, a later call can cascade](script-leaves-foreign-keys-off-for-no-later-call.md)
 - [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
@@ -46,8 +44,10 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [`salvage --choose` took a file that had been damaged on its way](choice-takes-a-file-damaged-on-its-way.md)
 - [A clone could erase from its original's archive, lock it, and revive its tokens](clone-changes-its-originals-archive.md)
 - [After a move to another bucket, each revocation said that it was not in the backup](closed-former-bucket-warns-on-every-revocation.md)
+- [A column's name that is not UTF-8 was shown with U+FFFD](column-name-that-is-not-utf8-is-changed.md)
 - [COMMIT went on without a call that the node could not read](commit-after-a-failed-call-commits-half.md)
 - [COMMIT and ROLLBACK answered for another transaction](commit-answers-for-the-transaction-before.md)
+- [Beside `USING`, a common table expression was refused for its name](common-table-is-taken-for-a-hidden-one.md)
 - [The serverless client's later writes joined a script that lacked its COMMIT](compat-script-without-commit-swallows-later-writes.md)
 - [`node confirm` admitted a directory that the node knew to be a copy](confirmed-old-disk-loses-writes.md)
 - [The console acted twice, or on something else than it showed](console-applies-one-write-twice.md)
@@ -83,6 +83,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Status said "Healthy" before a move out of a zone was over](healthy-before-a-move-out-of-a-zone-is-over.md)
 - [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
 - [The import of a folder left out dumps and holds](import-of-a-folder-leaves-out-its-dumps.md)
+- [A database that 0.1.0 imported before any migration got them all](import-of-the-last-release-gets-every-migration.md)
 - [An import started a migration after its withdrawal](import-starts-a-migration-after-its-withdrawal.md)
 - [A database that was imported before the cluster had migrations got them all again](imported-database-gets-its-migrations-again.md)
 - [An imported file's trigger ran without a limit of time](imports-trigger-runs-without-a-time-limit.md)
@@ -107,6 +108,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [An undo half ran under an unknown mark, and a mark was cut out of a string](migrate-runs-an-undo-half-in-another-spelling.md)
 - [A migration ran on 16 databases at once, and listed them all as failed for time](migration-times-itself-out.md)
 - [A quoted name that is no column was taken for a string](misspelled-quoted-column-is-a-string.md)
+- [A corrected `--applied-through` was ignored, and a migration ran again](mistaken-applied-through-runs-a-migration-again.md)
+- [A long read could end `defer_foreign_keys` before its transaction](moved-read-ends-a-deferral.md)
 - [The native client lost writes under default settings](native-stays-in-its-transaction-behind-a-proxy.md)
 - [Behind a proxy, a client was sent elsewhere with its token](nginx-host-header-sends-the-token-elsewhere.md)
 - [Disks without a free inode took a new database, which could then not be read](no-free-inode-leaves-a-database-unreadable.md)
@@ -117,6 +120,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The scope observe saw tenants' values](observe-reads-rows-in-migration-failures.md)
 - [During an upgrade, a node of 0.1.0 migrated an import that was to be left alone](old-coordinator-migrates-an-import.md)
 - [During an upgrade, a new node left a BEGIN to a leader that left it to the node](old-leader-takes-a-sockets-lone-begin.md)
+- [A `CHECK` from an import or an earlier release passed a row that broke it](older-check-sees-a-subtype.md)
 - [A 404 was believed from a gateway, and not from a deletion](one-bare-404-drops-a-pack-from-a-recovery.md)
 - [One flipped bit in a log set all of a node's replicas aside](one-bit-in-a-log-sets-all-replicas-aside.md)
 - [One restore was made twice](one-restore-is-made-twice.md)
@@ -125,6 +129,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Removing a healthy node marked usage as incomplete](orderly-removal-marks-usage-incomplete.md)
 - [A result could pass its limit, and its key's record was then called damaged](oversized-result-is-called-damaged.md)
 - [A panic in the scheduler or the router hung a node whose log was not read](panic-hangs-behind-a-stalled-reader.md)
+- [A paused migration took no correction once its refusal was gone](pause-without-its-refusal-takes-no-correction.md)
 - [A paused leader dated its last write after its successor's](paused-leader-dates-a-write-late.md)
 - [A paused node of another cell kept a database from being undeleted](paused-node-of-another-cell-blocks-undelete.md)
 - [A piped dump lost tables, or left half of itself behind](piped-dump-leaves-data-out.md)
@@ -139,6 +144,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A recovery ran a withdrawn migration again](recovery-reruns-a-withdrawn-migration.md)
 - [A lost PRAGMA foreign_keys = OFF let a refill empty child tables](refill-after-a-missed-pragma-empties-children.md)
 - [A large write that was refused left a follower's disk full](refused-write-leaves-a-follower-full.md)
+- [A statement that compiled many patterns took no turns meanwhile](regexp-compiles-without-turns.md)
 - [A `REGEXP` with many groups took memory that was in no account](regexp-groups-take-gigabytes.md)
 - [`backup rekey` locked the archive on a store that answers 403 for a missing object](rekey-locks-out-credentials-for-one-prefix.md)
 - [A cursor that came through a third node lost its rows after two minutes](relay-ends-a-paused-cursor.md)
@@ -157,6 +163,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A restart with a slow clock ended the cluster's backup](restart-with-a-slow-clock-ends-the-backup.md)
 - [A whole cell that restarted without the root refused sign-ups](restarted-cell-refuses-sign-ups.md)
 - [A restore or fork outlived its token](restore-outlives-its-token.md)
+- [A restore of a canary exited 0, and its migration ran again](restore-reruns-a-paused-migration.md)
 - [A restore took back writes that the store had lost, so that they were nowhere](restore-takes-back-writes-that-the-store-has-lost.md)
 - [A state from before `--applied-through` got the adopted migrations again](restore-to-before-adoption-repeats-migrations.md)
 - [A node that returned from an abandoned history undid later changes to the cluster](returning-node-undoes-later-changes.md)
@@ -188,6 +195,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Each restart during an outage gave the spool another eighth of the disk](spool-grows-with-each-restart.md)
 - [A failed sync in the backup's spool did not reach the node](spool-hides-a-failed-sync.md)
 - [`flotilla sql --all` failed for a result over 32 MiB](sql-all-has-no-cursor.md)
+- [After a failed large write, a database could pass its size limit](staged-pages-raise-the-size-limit.md)
 - [A large write ended snapshots before it had committed](staging-ends-reports.md)
 - [A stop exited 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
 - [A stop exited 0 beside files that nobody had judged](stop-exits-0-beside-an-unjudged-file.md)

@@ -1,13 +1,15 @@
-# A database that 0.1.0 imported before any migration gets them all
+# A database that 0.1.0 imported before any migration got them all
 
-Status: open
+Status: fixed
 
-**How it shows.** 0.1.0 imports a file with tables and no record, into a cluster without migrations. After the upgrade, the first `flotilla migrate` runs every file on it.
+**How it showed.** 0.1.0 imported a file with tables and no record, into a cluster without migrations. After the upgrade, the first `flotilla migrate` ran every file on it.
 
 **Cause.** 0.1.0 made no [note of an unknown past](imported-database-gets-its-migrations-again.md), so nothing tells that database from one whose application made its tables here. A salvage loses the note too, and 0.1.0 did not mark the rows that it adopted.
 
-**Left to try.** `cluster upgrade` could note every database of a cluster that has no migrations. Each cluster whose application makes its own tables would then need `--applied-through none` once.
+**Fix.** Where no note could have been made, the past counts as unknown. `cluster upgrade` notes each database that has had no migration. So does the import of a salvage or an export by 0.1.0, a recovery from its lists, and a copy from before a record that it wrote. A new salvage reads the notes from the directory.
 
-**Test.** `upgrade.TestWhatTheLastReleaseHasImportedIsLeftAlone`.
+**Test.** `upgrade.TestWhatTheLastReleaseHasImportedIsLeftAlone` and `cli.TestASalvageKeepsTheDoubtAboutAnImportsPast`.
+
+**Cost.** Such a database needs `--applied-through none` once if its application made its tables. Until `cluster upgrade`, 0.1.0's documented rule holds, also for the exports and backups of that time.
 
 **Found by.** The fixer of migrations.

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestNoClientSeesADatabaseAheadOfItsMigrations(t *testing.T) {
@@ -91,15 +89,10 @@ func TestWhatAnImportedSchemaKeeps(t *testing.T) {
 	o := operator{t, n}
 	stock(t, file, "CREATE TABLE t (doc CHECK (json_array(doc) ->> '$[0].cents' NOT NULL)); CREATE TABLE u AS SELECT 1 AS caf\xe9")
 	o.want(0, line("db import acme", file))
-	shows := func(sql, sign string) (broken error) {
-		if out := o.want(0, line("sql acme --format csv", sql)); strings.Contains(out, sign) {
-			broken = errors.New(out)
-		}
-		return broken
-	}
-	knownbug.Expect(t, "older-check-sees-a-subtype",
-		shows(`INSERT INTO t VALUES (json('{"cents":5}')); PRAGMA integrity_check`, "CHECK constraint failed"))
-	knownbug.Expect(t, "column-name-that-is-not-utf8-is-changed", shows("SELECT * FROM u", "caf\uFFFD"))
+	o.want(1, line("sql acme", `INSERT INTO t VALUES (json('{"cents":5}'))`), "CHECK constraint failed")
+	o.want(0, line("sql acme", "SELECT 'rows:' || count(*) FROM t"), "rows:0")
+	o.want(1, line("sql acme", "SELECT * FROM u"), `"caf\xe9"`, "WITH t (a, b)")
+	o.want(0, line("sql acme", "WITH t (a) AS (SELECT * FROM u) SELECT 'has:' || +a FROM t"), "has:1")
 }
 
 func TestAFleetThatWasLeftAloneStillGetsItsTrial(t *testing.T) {
@@ -123,4 +116,44 @@ func TestAFleetThatWasLeftAloneStillGetsItsTrial(t *testing.T) {
 			t.Fatalf("with %q, it has reached %s", step.flags, step.spared)
 		}
 	}
+}
+
+func TestAMistakeAboutADatabasesPastRunsNoMigrationTwice(t *testing.T) {
+	t.Parallel()
+	o, dir, file := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}, t.TempDir(), filepath.Join(t.TempDir(), "old.db")
+	stock(t, file, "CREATE TABLE t AS SELECT 1234 AS amount, '' AS memo")
+	o.want(0, line("db import acme", file))
+	o.want(0, line("db import acme", file), "already holds")
+	write(t, dir, "1_t.sql", "CREATE TABLE t (amount)")
+	write(t, dir, "2_memo.sql", "ALTER TABLE t ADD memo")
+	write(t, dir, "3_cents.sql", "UPDATE t SET amount = amount * 100")
+	o.want(3, line("migrate", dir), "left alone")
+	o.want(1, line("migrate --skip acme", dir), "--applied-through")
+	o.want(3, line("migrate --applied-through 1", dir), "duplicate column")
+	o.want(3, line("migrate --applied-through 3", dir), "--skip acme")
+	o.want(0, line("migrate --applied-through 3 --skip acme", dir))
+	o.want(0, line("migrate --applied-through 1", dir))
+	o.want(0, line("sql acme", "SELECT amount || ' cents' FROM t"), "1234 cents")
+
+	// A recovery, too, leaves a pause without the refusal that caused it.
+	write(t, dir, "4_more.sql", "ALTER TABLE typo ADD more")
+	o.want(3, line("migrate", dir))
+	o.want(0, line("db delete acme --yes"))
+	write(t, dir, "4_more.sql", "ALTER TABLE t ADD more")
+	o.want(0, line("migrate", dir))
+}
+
+func TestASalvageKeepsTheDoubtAboutAnImportsPast(t *testing.T) {
+	t.Parallel()
+	c, dir, migrations := harness.Start(t, harness.Options{}), t.TempDir(), t.TempDir()
+	old, file, salvaged := operator{t, c.Nodes[0]}, filepath.Join(dir, "old.db"), filepath.Join(dir, "salvaged")
+	stock(t, file, "CREATE TABLE t (amount)")
+	old.want(0, line("db import acme", file))
+	c.Eventually("all replicas have it", func() error { return old.node.Verify("acme") })
+	harness.Stop(c.Nodes...)
+	old.want(0, line("salvage", old.node.Dir, salvaged))
+	o := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
+	o.want(0, line("db import", salvaged))
+	write(t, migrations, "1_cents.sql", "UPDATE t SET amount = amount * 100")
+	o.want(3, line("migrate", migrations), "left alone")
 }

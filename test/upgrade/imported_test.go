@@ -1,18 +1,17 @@
 package upgrade
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestWhatTheLastReleaseHasImportedIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	c := harness.Prepare(t, harness.Options{Flags: []string{"--log-limit", "64MiB"}})
 	n, file, released := c.Nodes[0], filepath.Join(t.TempDir(), "old.db"), lastReleaseBuild(t)
+	set := filepath.Join(t.TempDir(), "set")
 	startAs := func(binary string) {
 		for _, n := range c.Nodes {
 			n.Binary = binary
@@ -23,18 +22,28 @@ func TestWhatTheLastReleaseHasImportedIsLeftAlone(t *testing.T) {
 	c.Init()
 	for _, args := range [][]string{
 		{"db", "create", "own"}, {"sql", "own", "CREATE TABLE entries AS SELECT 1234 AS amount"},
-		{"db", "export", "own", file}, {"db", "import", "acme", file},
+		{"db", "export", "own", file}, {"db", "import", "acme", file}, {"db", "export", "--all", set},
 	} {
-		run(t, command(t, n, args...))
+		cmd := command(t, n, args...)
+		cmd.Path = released
+		run(t, cmd)
 	}
 	harness.Stop(c.Nodes...)
 	startAs("")
 	awaitHealthy(t, c)
 	awaitSuccess(t, c, "cluster", "upgrade")
-	command(t, n, "migrate", writeMigrations(t, map[string]string{"1_cents.sql": "UPDATE entries SET amount = amount * 100"})).Run()
-	var broken error
-	if had := run(t, command(t, n, "migrate", "--applied", "acme")); had != "" {
-		broken = fmt.Errorf("it has got %q", had)
+	run(t, command(t, n, "db", "import", "again", filepath.Join(set, "acme.db")))
+	run(t, command(t, n, "db", "create", "later"))
+	run(t, command(t, n, "sql", "later", "CREATE TABLE entries (amount)"))
+	dir := writeMigrations(t, map[string]string{"1_cents.sql": "UPDATE entries SET amount = amount * 100"})
+	command(t, n, "migrate", dir).Run()
+	for name, gets := range map[string]bool{"acme": false, "again": false, "later": true} {
+		if had := run(t, command(t, n, "migrate", "--applied", name)); (had != "") != gets {
+			t.Errorf("%s has got %q", name, had)
+		}
 	}
-	knownbug.Expect(t, "import-of-the-last-release-gets-every-migration", broken)
+	run(t, command(t, n, "migrate", dir, "--applied-through", "none"))
+	if had := run(t, command(t, n, "migrate", "--applied", "own")); had == "" {
+		t.Error("it is still left alone")
+	}
 }

@@ -19,6 +19,8 @@ type Listing struct {
 	Abandoned []uint64
 	// Rescued are those in whose place a rescue has put another.
 	Rescued []uint64
+	// PastUnknown are the Live groups whose Schema says so.
+	PastUnknown []uint64
 }
 
 // ReadListing reads a copy of a shard.
@@ -33,6 +35,7 @@ func ReadListing(shard *sqlite.Conn) (Listing, error) {
 		return l, nil // it was founded, and never put to use
 	}
 	err = errors.Join(err,
+		shard.Query(`SELECT id FROM databases WHERE state = 2 AND migrated < 0 AND `+owned, nil, collect(&l.PastUnknown)),
 		shard.Query(`SELECT id FROM deletions WHERE mark != '`+Rescued+`'`, nil, collect(&l.Deleted)),
 		shard.Query(`SELECT id FROM deletions WHERE mark = '`+Rescued+`'`, nil, collect(&l.Rescued)),
 		shard.Query(`SELECT id FROM databases WHERE state = 0 AND id NOT IN (SELECT id FROM deletions)

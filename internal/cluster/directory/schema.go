@@ -32,6 +32,14 @@ func (d *Directory) NotePastUnknown(ctx context.Context, name string) error {
 	return err
 }
 
+// NoteAllPastsUnknown is for each database that has had no migration here, since release 0.1.0 may have imported it.
+func (d *Directory) NoteAllPastsUnknown(ctx context.Context) error {
+	_, err := d.onEach(ctx, func(own string) hrana.Statement {
+		return hrana.SQL(`UPDATE databases SET migrated = ?, noted = noted + 1 WHERE migrated = 0 AND state = 2 AND `+own, PastUnknown)
+	})
+	return err
+}
+
 // Behind is List for the databases that lack migration target and have refused none of current.
 func (d *Directory) Behind(ctx context.Context, target int64, current []int64, after string,
 	limit int) ([]Entry, bool, error) {

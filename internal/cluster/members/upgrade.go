@@ -65,6 +65,11 @@ func (m *Members) Upgrade(ctx context.Context) (u Upgraded, _ error) {
 	if err != nil {
 		return u, err
 	}
+	if asked.ClusterVersion < format.Third && target >= format.Third {
+		if err := m.Directory().NoteAllPastsUnknown(ctx); err != nil {
+			return u, fmt.Errorf("%w: noting which databases have had no migration: %v", outcome.ErrNotApplied, err)
+		}
+	}
 	if err := m.Amend(ctx, func(t *topology.Topology) error {
 		if !slices.EqualFunc(t.Members(), asked.Members(),
 			func(a, b topology.Node) bool { return a.Name == b.Name && a.Joined == b.Joined }) {

@@ -185,8 +185,9 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 		}
 	}
 	r.pastKnown = map[string]bool{}
+	byLastRelease := slices.ContainsFunc(lists, func(l *backup.List) bool { return len(l.Databases) > 0 && l.Deletions == nil })
 	for _, db := range backup.InForce(lists) {
-		r.pastKnown[db.Name] = !db.PastUnknown
+		r.pastKnown[db.Name] = !db.PastUnknown && !byLastRelease
 	}
 	err = r.installRevocations(ctx, latest)
 	r.later = []json.RawMessage{rootParts(latest)[migrationsPart]}

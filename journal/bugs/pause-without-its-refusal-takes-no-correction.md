@@ -1,0 +1,13 @@
+# A paused migration took no correction once its refusal was gone
+
+Status: fixed
+
+**How it showed.** After the database that had failed a trial was deleted, the corrected file was refused as other SQL. A recovery leaves the same state.
+
+**Cause.** A correction needed a refusal in the directory, which no backup keeps.
+
+**Fix.** The pause is enough, unless `--only` made it. The list of the trial's databases still shows that none has the file.
+
+**Test.** `cli.TestAMistakeAboutADatabasesPastRunsNoMigrationTwice`.
+
+**Found by.** A fixer of backup, as a lead.
