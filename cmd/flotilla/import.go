@@ -237,7 +237,7 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 	if im.skipExisting {
 		return copySummary{Skipped: 1}, nil
 	}
-	switch same, err := source.Matches(ctx, im.snapshot(ctx, cluster.Ref{Name: name})); {
+	switch same, err := im.matches(ctx, name, source); {
 	case client.HasStatus(err, http.StatusForbidden):
 		return copySummary{}, errors.New("the database exists, and only an admin token can compare it with the file; " +
 			"to keep it as it is, add --skip-existing")
@@ -248,6 +248,23 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 			"an import replaces none; to keep it as it is, add --skip-existing")
 	}
 	return copySummary{Present: 1}, nil
+}
+
+// matches allows for the record that --applied-through has added.
+func (im *importer) matches(ctx context.Context, name string, source *exports.Source) (bool, error) {
+	snapshot := im.snapshot(ctx, cluster.Ref{Name: name})
+	if same, err := source.Matches(ctx, snapshot); same || err != nil || im.appliedThrough == "" {
+		return same, err
+	}
+	applied, err := im.AppliedMigrations(ctx, name)
+	marks := make([]migrate.Mark, len(applied))
+	for i := range applied {
+		marks[i].Name = applied[i]
+	}
+	if said, unknown := migrate.Through(marks, im.appliedThrough); err != nil || unknown != nil || len(said) != len(marks) {
+		return false, err
+	}
+	return source.MatchesInContents(ctx, snapshot)
 }
 
 func (im *importer) importAll(ctx context.Context, dir string) error {

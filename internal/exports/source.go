@@ -123,13 +123,17 @@ func (s *Source) Close() error { return s.file.Close() }
 
 var errDiffers = errors.New("the contents differ")
 
-// Matches reports whether a snapshot is what importing and exporting the file gives.
-func (s *Source) Matches(ctx context.Context, snapshot Snapshot) (bool, error) {
+func (s *Source) export(ctx context.Context) (sqlite.Exported, error) {
 	size, err := trailer.Without(s, s.Size())
 	if err != nil {
-		return false, err
+		return sqlite.Exported{}, err
 	}
-	file, err := sqlite.Export(ctx, io.NewSectionReader(s, 0, size), database.FileOptions(""))
+	return sqlite.Export(ctx, io.NewSectionReader(s, 0, size), database.FileOptions(""))
+}
+
+// Matches reports whether a snapshot is what importing and exporting the file gives.
+func (s *Source) Matches(ctx context.Context, snapshot Snapshot) (bool, error) {
+	file, err := s.export(ctx)
 	if err != nil {
 		return false, err
 	}

@@ -157,3 +157,17 @@ func TestASalvageKeepsTheDoubtAboutAnImportsPast(t *testing.T) {
 	write(t, migrations, "1_cents.sql", "UPDATE t SET amount = amount * 100")
 	o.want(3, line("migrate", migrations), "left alone")
 }
+
+func TestAnImportWithItsPastCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	o, dir, file := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}, t.TempDir(), filepath.Join(t.TempDir(), "old.db")
+	stock(t, file, `CREATE TABLE t AS SELECT 1.5 AS amount; CREATE TABLE k (a PRIMARY KEY) WITHOUT ROWID; INSERT INTO k VALUES (x'ff');
+		CREATE VIRTUAL TABLE f USING fts5(a); INSERT INTO f VALUES ('memo')`)
+	write(t, dir, "1_t.sql", "CREATE TABLE t (amount)")
+	o.want(0, line("migrate", dir))
+	o.want(0, line("db import --applied-through 1 acme", file))
+	o.want(0, line("db import --applied-through 1 acme", file), "already holds")
+	o.want(1, line("db import --applied-through none acme", file), "differs")
+	o.want(0, line("sql acme", "UPDATE t SET amount = 2.5"))
+	o.want(1, line("db import --applied-through 1 acme", file), "differs")
+}
