@@ -623,3 +623,12 @@ func TestAnEndedTransactionTakesNoROLLBACKWithMoreBehindIt(t *testing.T) {
 	a.expect("NOT_APPLIED NOT_APPLIED", both, `{"type":"execute","stmt":{"sql_id":1}}`)
 	a.expect("ok 1", "ROLLBACK; ; -- alone", all)
 }
+
+func TestABatonFromBeforeARescueOrANewSecretLeavesItsTransactionInDoubt(t *testing.T) {
+	h, old := withTable(t, Options{}), batonCodec{key: []byte("the old secret")}
+	for sql, want := range map[string]string{"COMMIT": "OUTCOME_UNKNOWN", "ROLLBACK": "OUTCOME_UNKNOWN", "SELECT 1": BadRequest.String()} {
+		c := h.client()
+		c.baton = string(old.encode(&stream{step: step{txn: 1, commitRow: 1}}, 1))
+		c.expect(want, sql)
+	}
+}

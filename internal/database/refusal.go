@@ -138,6 +138,19 @@ func (s *stream) asksOutcome(i Intent) bool {
 	return i.MayEnd && (s.ended == mixed || s.ended == untold)
 }
 
+var errForeignEnd = &sqlite.Error{Code: hrana.CodeOutcomeUnknown,
+	Message: "the baton was not issued for this database, or is from before a rescue or a change of secret, so the stream " +
+		"cannot tell whether its transaction has committed; open a new stream, and look in the database"}
+
+// asksAboutForeignBaton is for a call whose baton is refused. That must not pass for the end of a transaction that may
+// have committed.
+func asksAboutForeignBaton(p *hrana.Pipeline) bool {
+	s := peekBaton(p.Baton)
+	s.takeMark(p)
+	i := s.intent(p)
+	return i.MayEnd && s.asksOutcome(i)
+}
+
 // loseTransactionOf is for a malformed call, whose answer has no baton to mark. No COMMIT may go on without it.
 func (t *tenant) loseTransactionOf(x *executor, j *job) {
 	var s stream

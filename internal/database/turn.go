@@ -107,7 +107,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 			return
 		}
 		reply, short := shortage(err)
-		if !short {
+		if err == errBaton && asksAboutForeignBaton(&x.pipeline) {
+			reply = Reply{Status: OK, Body: Failure(j.Call, errForeignEnd.Code, errForeignEnd.Message)}
+		} else if !short {
 			reply = Reply{Status: BadRequest, Message: err.Error()}
 			t.loseTransactionOf(x, j)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // SQLite remembers no short text.
@@ -163,6 +164,11 @@ func TestAnIndexOnEditedJSONThatExistsGoesOnWorking(t *testing.T) {
 	}
 	const work = "; UPDATE t SET a = a || ' ';" + integrity
 	expect(t, c, editedRow+"; ALTER TABLE t ADD b; CREATE INDEX j ON t(b)"+work, "'ok'")
+	var broken error
+	if verdict := stockVerdict(t, file.data); verdict != "ok" {
+		broken = fmt.Errorf("of its file, stock SQLite says: %s", verdict)
+	}
+	knownbug.Expect(t, "older-index-on-edited-json-differs-for-stock-sqlite", broken)
 	export := &memFile{data: exported(t, file.data)}
 	if verdict := stockVerdict(t, export.data); verdict != "ok" {
 		t.Errorf("of its export, stock SQLite says: %s", verdict)

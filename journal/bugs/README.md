@@ -12,9 +12,12 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
+- [A key's result shows any writer rows that have since been deleted](keys-result-shows-deleted-rows.md)
+- [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
 - [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
+- [Stock SQLite finds rows missing from an older index on `jsonb_extract()` in a replica's file](older-index-on-edited-json-differs-for-stock-sqlite.md)
 - [Among three, a restart within 10 s of another machine's death waits for an operator](one-dead-machine-of-three-stops-a-restart.md)
 - [Some of SQLite is refused](promise2-parts-of-sqlite-are-refused.md)
 - [A recovery from a bucket that was rolled back exits 0](recovery-from-a-rolled-back-bucket-exits-0.md)
@@ -47,6 +50,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A column's name that is not UTF-8 was shown with U+FFFD](column-name-that-is-not-utf8-is-changed.md)
 - [COMMIT went on without a call that the node could not read](commit-after-a-failed-call-commits-half.md)
 - [COMMIT and ROLLBACK answered for another transaction](commit-answers-for-the-transaction-before.md)
+- [After a rescue or a new secret, the repeat of a `COMMIT` that had committed got HTTP 400](committed-transaction-gets-400-after-a-rescue.md)
 - [Beside `USING`, a common table expression was refused for its name](common-table-is-taken-for-a-hidden-one.md)
 - [The serverless client's later writes joined a script that lacked its COMMIT](compat-script-without-commit-swallows-later-writes.md)
 - [`node confirm` admitted a directory that the node knew to be a copy](confirmed-old-disk-loses-writes.md)
@@ -151,6 +155,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [`node remove` discarded the changes that waited in the node's spool](removal-discards-the-spool.md)
 - [A dead node was removed though it had the last sound file of `_root` or the directory](removal-reads-no-system-database.md)
 - [A socket that had renewed its token lost its cursor](renewed-token-loses-its-cursor.md)
+- [An import with `--applied-through` could not be repeated](repeated-import-with-a-past-differs.md)
 - [A recovery after a rehearsal ran a withdrawn migration](repeated-recovery-runs-a-withdrawn-migration.md)
 - [After two restores, replicas differed unnoticed, and the last copy of a write was destroyed](replicas-differ-unnoticed-after-two-restores.md)
 - [The backup confused databases that had had the same name](rescue-deletes-a-live-namesake.md)

@@ -163,3 +163,26 @@ func TestGoRunsNothingOutsideTheTransactionOfItsPool(t *testing.T) {
 	}
 	knownbug.Expect(t, "go-pool-parts-a-statement-from-its-begin", broken)
 }
+
+func TestAWriteThatThrowsForALargeIntegerIsNotCommitted(t *testing.T) {
+	const script = `
+import { createClient } from "@libsql/client";
+await createClient({ url: process.argv[1], authToken: process.argv[2] })
+  .execute("INSERT INTO lines VALUES ('large', 1) RETURNING 1 << 60");`
+	install(t, "js")
+	c := startCluster(t)
+	db := open(t, c, "acme")
+	c.Eventually("the client throws", func() error {
+		node := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", script, c.url+"/db/acme/", c.token("acme", false))
+		node.Dir = "js"
+		if output, _ := node.CombinedOutput(); !bytes.Contains(output, []byte("RangeError")) {
+			return errors.New(string(output))
+		}
+		return nil
+	})
+	var broken error
+	if countLines(t, db)["large"] > 0 {
+		broken = errors.New("it was committed")
+	}
+	knownbug.Expect(t, "large-integer-throws-after-its-commit", broken)
+}
