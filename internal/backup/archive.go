@@ -186,7 +186,7 @@ func (a *Archive) Digest(document []byte) uint64 {
 // put seals and stores size bytes, and returns the size of the object.
 func (a *Archive) put(ctx context.Context, key, label string, plain io.Reader, size int64) (int64, error) {
 	var stored counter
-	err := a.store.Put(ctx, key, io.TeeReader(a.key.seal(label, plain, size), &stored))
+	err := a.store.Put(ctx, key, store.Sized{Reader: io.TeeReader(a.key.seal(label, plain, size), &stored), About: size})
 	return int64(stored), err
 }
 

@@ -23,14 +23,24 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-// partSize is the memory that an upload takes. S3 allows 10,000 parts, so it bounds an object at 78 GiB.
-const partSize = 8 << 20
+const (
+	// partSize is the memory that an upload takes, unless it is [Sized] for more than plannedParts of those.
+	partSize = 8 << 20
+	// A store may be silent while it joins an upload's parts: for completionTime, and a second for each partSize.
+	completionTime = 5 * time.Minute
+)
 
-// stall ends a connection on which no byte has moved for so long. Tests shorten it.
-var stall = 20 * time.Second
+// Tests lower these.
+var (
+	// stall ends a connection on which no byte has moved for so long.
+	stall = 20 * time.Second
+	// plannedParts leaves a margin below the 10,000 that S3 allows.
+	plannedParts int64 = 9000
+)
 
 type s3 struct {
 	client         minio.Core
+	patient        minio.Core // waits for as long as a request's context lasts
 	bucket, prefix string
 }
 
@@ -73,28 +83,38 @@ func openS3(u *url.URL) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	secure := endpoint.Scheme == "https"
-	transport, err := minio.DefaultTransport(secure)
-	if err != nil {
-		return nil, err
-	}
-	transport.DialContext = dialer(stall)
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: newCredentials(), Secure: secure, Transport: heedsRanges{onlyS3Denies{transport}},
-		Region:     cmp.Or(params.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		MaxRetries: 3, // callers try again later, and report the failure meanwhile
-	})
-	if err != nil {
-		return nil, badURL("%v", err)
-	}
-	s := &s3{client: *client, bucket: u.Host}
+	s := &s3{bucket: u.Host}
 	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
 		s.prefix = prefix + "/"
 	}
-	return s, nil
+	region := cmp.Or(params.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+	if s.client, err = newClient(endpoint, region, func(t *http.Transport) { t.DialContext = dialer(stall) }); err != nil {
+		return nil, err
+	}
+	s.patient, err = newClient(endpoint, region, func(t *http.Transport) {
+		t.ResponseHeaderTimeout, t.DisableKeepAlives = 0, true // a connection that has died while idle is silent too
+	})
+	return s, err
 }
 
-// A part is up to partSize bytes of an object. Its checksum is taken as they come, at their reader's pace,
+func newClient(endpoint *url.URL, region string, adjust func(*http.Transport)) (minio.Core, error) {
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return minio.Core{}, err
+	}
+	adjust(transport)
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: newCredentials(), Secure: secure, Transport: heedsRanges{onlyS3Denies{transport}}, Region: region,
+		MaxRetries: 3, // callers try again later, and report the failure meanwhile
+	})
+	if err != nil {
+		return minio.Core{}, badURL("%v", err)
+	}
+	return *client, nil
+}
+
+// A part is some bytes of an object. Its checksum is taken as they come, at their reader's pace,
 // where minio-go would take it in one burst.
 type part struct {
 	bytes.Buffer
@@ -103,46 +123,52 @@ type part struct {
 
 var parts = sync.Pool{New: func() any { return new(part) }}
 
-func (p *part) fill(r io.Reader) (last bool, _ error) {
+func (p *part) fill(r io.Reader, most int64) (last bool, _ error) {
 	p.Reset()
 	sum := md5.New()
-	size, err := p.ReadFrom(io.TeeReader(io.LimitReader(r, partSize), sum))
+	size, err := p.ReadFrom(io.TeeReader(io.LimitReader(r, most), sum))
 	p.md5 = base64.StdEncoding.EncodeToString(sum.Sum(nil))
-	return size < partSize, err
+	return size < most, err
 }
 
 func (s *s3) Put(ctx context.Context, key string, r io.Reader) error {
-	p := parts.Get().(*part)
-	last, err := p.fill(r)
+	p, size := parts.Get().(*part), int64(partSize)
+	if sized, ok := r.(Sized); ok {
+		size = max(size, sized.About/plannedParts)
+	}
+	last, err := p.fill(r, size)
 	if err == nil && last { // an object of one part takes one request, instead of three
 		_, err = s.client.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(p.Bytes()), int64(p.Len()), p.md5, "",
 			minio.PutObjectOptions{DisableContentSha256: true})
 	} else if err == nil {
 		err = s.putParts(ctx, s.prefix+key, p, r)
 	}
-	if err == nil { // or else a connection may still be reading it
+	if err == nil && size == partSize { // after an error a connection may still be reading it
 		parts.Put(p)
 	}
 	return explainS3(err)
 }
 
-// putParts uploads a part that is full, and then the rest.
+// putParts uploads a part that is full, and then the rest in parts of the same size, as some stores require.
 func (s *s3) putParts(ctx context.Context, key string, p *part, rest io.Reader) error {
 	id, err := s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
 	if err != nil {
 		return err
 	}
 	var done []minio.CompletePart
+	size := int64(p.Len())
 	for err == nil && p.Len() > 0 {
 		var stored minio.ObjectPart
 		stored, err = s.client.PutObjectPart(ctx, s.bucket, key, id, len(done)+1, bytes.NewReader(p.Bytes()), int64(p.Len()),
 			minio.PutObjectPartOptions{Md5Base64: p.md5, DisableContentSha256: true})
 		if done = append(done, minio.CompletePart{PartNumber: len(done) + 1, ETag: stored.ETag}); err == nil {
-			_, err = p.fill(rest)
+			_, err = p.fill(rest, size)
 		}
 	}
 	if err == nil {
-		_, err = s.client.CompleteMultipartUpload(ctx, s.bucket, key, id, done, minio.PutObjectOptions{})
+		joining, cancel := context.WithTimeout(ctx, completionTime+time.Duration(int64(len(done))*size/partSize)*time.Second)
+		defer cancel()
+		_, err = s.patient.CompleteMultipartUpload(joining, s.bucket, key, id, done, minio.PutObjectOptions{})
 	}
 	if err != nil {
 		s.client.AbortMultipartUpload(ctx, s.bucket, key, id) // or else the bucket's lifecycle rule does
@@ -151,17 +177,54 @@ func (s *s3) putParts(ctx context.Context, key string, p *part, rest io.Reader) 
 }
 
 func (s *s3) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	body, size, err := s.get(ctx, key, offset, length)
+	if err != nil || size >= 0 {
+		return body, err
+	}
+	return &unmeasured{ReadCloser: body, end: func(read int64) error {
+		if read == length {
+			return io.EOF
+		}
+		next, _, err := s.get(ctx, key, offset+read, 1)
+		if err != nil {
+			return err
+		}
+		defer next.Close()
+		_, err = io.ReadFull(next, make([]byte, 1))
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	}}, nil
+}
+
+// An unmeasured body has come without its length, as through some proxies. If its connection breaks, a sound object
+// would seem to be cut short.
+type unmeasured struct {
+	io.ReadCloser
+	read int64
+	// end returns io.EOF only if the store has no more.
+	end func(read int64) error
+}
+
+func (u *unmeasured) Read(p []byte) (int, error) {
+	n, err := u.ReadCloser.Read(p)
+	if u.read += int64(n); err == io.EOF {
+		err = u.end(u.read)
+	}
+	return n, err
+}
+
+// get also returns the size of the body, which is negative if the answer does not tell it.
+func (s *s3) get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
 	var o minio.GetObjectOptions
 	if length != Rest {
 		o.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	} else if offset > 0 {
 		o.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return http.NoBody, nil // as a file reads past its end
+		return http.NoBody, 0, nil // as a file reads past its end
 	}
-	return body, explainS3(err)
+	return body, info.Size, explainS3(err)
 }
 
 // heedsRanges cuts a range out of a whole object. HTTP lets a server or proxy answer with that, and 200.

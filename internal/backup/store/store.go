@@ -40,6 +40,12 @@ type Store interface {
 	DropUnfinished(ctx context.Context, prefix string) error
 }
 
+// Sized tells [Store.Put] how much a reader has, which it may exceed by a tenth. Any other may have 78 GiB at most.
+type Sized struct {
+	io.Reader
+	About int64
+}
+
 // Rest is the length that reads to an object's end.
 const Rest = -1
 

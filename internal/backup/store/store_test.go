@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -255,5 +256,66 @@ func TestTwoWritersOfOneFileDoNotMixTheirBytes(t *testing.T) {
 	err = errors.Join(err, <-ended)
 	if got, _ := get(t, s, "a/b", 0, Rest); err != nil || string(got) != "slowly" {
 		t.Errorf("it has %q: %v", got, err)
+	}
+}
+
+// behind opens a bucket whose requests pass a handler.
+func behind(t *testing.T, b *storetest.Bucket, handle func(w http.ResponseWriter, r *http.Request, store http.Handler)) Store {
+	endpoint, _ := url.Parse(b.Endpoint)
+	proxy := httputil.NewSingleHostReverseProxy(endpoint)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handle(w, r, proxy) }))
+	t.Cleanup(server.Close)
+	return open(t, "s3://books?region=us-east-1&endpoint="+server.URL)
+}
+
+func TestAHugeObjectTakesLargerPartsAndNotMore(t *testing.T) {
+	defer func(was int64) { plannedParts = was }(plannedParts)
+	plannedParts = 2
+	b, data := storetest.Start(t), make([]byte, 2*partSize+2)
+	rand.Read(data)
+	s := open(t, b.URL)
+	if err := s.Put(t.Context(), "a", Sized{bytes.NewReader(data), int64(len(data))}); err != nil || b.Puts.Load() != plannedParts {
+		t.Fatalf("it took %d parts: %v", b.Puts.Load(), err)
+	}
+	if got, err := get(t, s, "a", 0, Rest); err != nil || !bytes.Equal(got, data) {
+		t.Errorf("it has %d bytes of %d: %v", len(got), len(data), err)
+	}
+}
+
+func TestAStoreMayBeSilentWhileItCompletesAnUpload(t *testing.T) {
+	defer func(was time.Duration) { stall = was }(stall)
+	stall = 3 * time.Second
+	silence := stall + time.Second
+	s := behind(t, storetest.Start(t), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+			time.Sleep(silence)
+		}
+		store.ServeHTTP(w, r)
+	})
+	if err := s.Put(t.Context(), "a", bytes.NewReader(make([]byte, partSize+1))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABrokenAnswerWithoutALengthIsNoShortObject(t *testing.T) {
+	s := behind(t, storetest.Start(t), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		answer := httptest.NewRecorder()
+		store.ServeHTTP(answer, r)
+		maps.Copy(w.Header(), answer.Header())
+		w.Header().Del("Content-Length")
+		w.Header().Set("Transfer-Encoding", "identity") // so the body ends with the connection
+		if w.WriteHeader(answer.Code); answer.Code < 300 {
+			answer.Body.Truncate(min(answer.Body.Len(), 5))
+		}
+		answer.Body.WriteTo(w)
+	})
+	if err := s.Put(t.Context(), "a", strings.NewReader("0123456789")); err != nil {
+		t.Fatal(err)
+	}
+	for want, r := range map[string][2]int64{"0123456789": {0, Rest}, "123456": {1, 6}, "12": {1, 2}, "789": {7, Rest}, "89": {8, 5}} {
+		got, err := get(t, s, "a", r[0], r[1])
+		if broken := len(want) > 5; broken && !errors.Is(err, io.ErrUnexpectedEOF) || !broken && (err != nil || string(got) != want) {
+			t.Errorf("range %v is %q: %v", r, got, err)
+		}
 	}
 }
