@@ -132,9 +132,8 @@ type part struct {
 	archived bool
 }
 
-// Regroup moves the sections of some spooled packs, which must be in order, into a log for each unbroken
-// run of each database that is not erased.
-// Only then does it delete those packs from the archive. It may be repeated.
+// Regroup copies the sections of some spooled packs, which must be in order, into a log for each unbroken
+// run of each database that is not erased. It may be repeated. Only after it may those packs be withdrawn.
 func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	if len(packs) == 0 {
 		return nil
@@ -156,10 +155,7 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 			g.Go(func() error { return s.regroup(uploading, parts) })
 		}
 	}
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	return s.Withdraw(ctx, packs)
+	return g.Wait()
 }
 
 // Withdraw deletes some packs that have been regrouped from the archive.

@@ -191,7 +191,8 @@ type tidier struct {
 	// earlier has the last pack of each of the node's earlier runs, by its spool and its first listing.
 	earlier   map[string]uint64
 	listed    bool
-	regrouped uint64 // the last such pack of this run
+	regrouped uint64 // the last such pack of this run; the node relies on none up to there
+	undeleted error  // why the last view still has some of those
 }
 
 // tidy watches the packs that are in the archive, and regroups them.
@@ -203,7 +204,7 @@ func (s *tidier) tidy(ctx context.Context) {
 			return err
 		})
 		if err == nil {
-			err = s.attempt(regrouping, func() error { return s.regroup(ctx, view) })
+			err = s.attempt(regrouping, func() error { return cmp.Or(s.regroup(ctx, view), s.undeleted) })
 		}
 		pause := watchEvery
 		if err != nil {
@@ -244,7 +245,7 @@ func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 	s.mu.Lock()
 	packs, uploaded := s.packs, s.uploaded
 	s.mu.Unlock()
-	view, err := s.viewWithoutLate(ctx, packs)
+	view, err := s.viewWithoutRegrouped(ctx, packs)
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +265,7 @@ func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 	}
 	s.update(func() {
 		for _, p := range uploaded {
-			if sound[p.Key()] != p.Size && s.chores[regrouping].err == nil { // or it may have deleted it
+			if sound[p.Key()] != p.Size {
 				s.lostPack = loss{time.Now(), p.Key() + " is lost or damaged"}
 				s.alarmDue = true
 			}
@@ -282,20 +283,18 @@ func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 	return view, s.tendMarkers(ctx, view)
 }
 
-// viewWithoutLate first deletes the uploads that the node had given up and repeated, and that have landed after their
-// regrouping. The numbers after them would look like a loss.
-func (s *tidier) viewWithoutLate(ctx context.Context, packs *backup.Packs) (*backup.PackView, error) {
+// viewWithoutRegrouped first deletes what is left of the packs that the node has regrouped. A deletion may have failed,
+// or an upload that it had given up and repeated may have landed since. The numbers after that would look like a loss.
+func (s *tidier) viewWithoutRegrouped(ctx context.Context, packs *backup.Packs) (*backup.PackView, error) {
 	view, err := packs.View(ctx, time.Now())
 	if err != nil {
 		return nil, err
 	}
-	late := slices.DeleteFunc(slices.Clone(view.Packs), func(p *backup.Pack) bool {
+	left := slices.DeleteFunc(slices.Concat(view.Missing, view.Packs), func(p *backup.Pack) bool {
 		return !s.archive.WrotePack(p) || p.Seq > s.regrouped
 	})
-	if len(late) == 0 {
+	if s.undeleted = s.spool.Withdraw(ctx, left); len(left) == 0 || s.undeleted != nil {
 		return view, nil
-	} else if err := s.spool.Withdraw(ctx, late); err != nil {
-		return nil, err
 	}
 	return packs.View(ctx, time.Now())
 }
@@ -357,8 +356,11 @@ func (s *tidier) regroup(ctx context.Context, view *backup.PackView) error {
 			})
 		}
 	})
-	s.tidyNow.ring() // to see what is left
-	return nil
+	s.tidyNow.ring()        // to see what is left
+	if s.undeleted != nil { // they go in order
+		return nil
+	}
+	return s.spool.Withdraw(ctx, own)
 }
 
 // regroupAbandoned regroups the first packs of one run whose process has gone. That is certain of the node's
@@ -396,6 +398,9 @@ func (s *tidier) regroupAbandoned(ctx context.Context, view *backup.PackView, er
 		adopted, room = append(adopted, p), room-p.Size
 	}
 	err := s.spool.Regroup(ctx, adopted)
+	if err == nil {
+		err = s.spool.Withdraw(ctx, adopted)
+	}
 	if err == nil && len(adopted) > 0 {
 		if s.tidyNow.ring(); adopted[0].Node != s.o.Node { // there may be more
 			err = s.spool.DropUnfinishedPacks(ctx, adopted[0].Node)

@@ -179,3 +179,32 @@ func TestAPacksMarkerStandsInForItsFooter(t *testing.T) {
 		}
 	})
 }
+
+// A directory that is not empty stands for an object that the store fails to delete.
+func TestARegroupingThatFailsHalfwayIsNoLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		for range 3 {
+			w.writeForGood(w.groups[0])
+		}
+		time.Sleep(3 * packEvery)
+		synctest.Wait()
+		witness := w.objects("/witnesses/")[1]
+		must(t, errors.Join(os.Remove(witness), os.MkdirAll(witness+"/stuck", 0o700)))
+		w.set(func() { w.spare = 20_000 }) // which makes a regrouping due
+		w.writeForGood(w.groups[0])
+		if synctest.Wait(); len(w.objects("/packs/")) != 2 {
+			t.Fatal("it has left", w.objects("/packs/"))
+		}
+		w.set(func() { w.spare = 1 << 40 })
+		w.writeForGood(w.groups[0])
+		time.Sleep(2 * watchEvery)
+		w.want(Behind)
+
+		must(t, os.Remove(witness+"/stuck"))
+		time.Sleep(2 * watchEvery)
+		if w.wantWhole(); len(w.objects("/packs/")) != 1 || len(w.objects(".log")) != 1 {
+			t.Error("the archive has", w.objects("/packs/"), w.objects(".log"))
+		}
+	})
+}
