@@ -29,7 +29,7 @@ func (m Mark) String() string {
 }
 
 // At is the state that a restore is to give: the latest if it is zero, else that of a bookmark, or the
-// last one before the first change that was stamped later than a time.
+// last one before the first change that was stamped later than a time. See clocks.go for stamps that fall.
 type At struct {
 	Bookmark Bookmark
 	Time     time.Time

@@ -10,8 +10,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/commit"
 )
 
-// A time stands for a state only as far as the stamps rise with the index. Where they fall, a clock was wrong, and
-// nothing tells whether it was fast before or slow after.
+// A time stands for a state only as far as the stamps rise with the index. Where they fall far, a clock was wrong,
+// and nothing tells whether it was fast before or slow after.
 
 // stampSlack is how far a stamp may fall, in microseconds, with right clocks: one that is read from a replica's log is
 // of the proposal, and the one before may be of its commit.
@@ -56,9 +56,10 @@ func (a Catalog) markAt(ctx context.Context, h *History, at At) (_ *Mark, err er
 }
 
 // checkClocks fails with a [Gap] if the stamps around the state that a replay to a time has reached are in doubt.
-func (r *replay) checkClocks(ctx context.Context, a *Archive, h *History, chain Chain) error {
+// If it has stopped at a change that was only dated late, the result is the index that it must go on to, and else zero.
+func (r *replay) checkClocks(ctx context.Context, a *Archive, h *History, chain Chain) (due uint64, _ error) {
 	if r.target.Time.IsZero() {
-		return nil
+		return 0, nil
 	}
 	gap := func(before, after Point) error {
 		return &Gap{Name: h.Name, Cause: errClock, Before: new(h.Mark(before)), After: new(h.Mark(after))}
@@ -74,7 +75,7 @@ func (r *replay) checkClocks(ctx context.Context, a *Archive, h *History, chain 
 		witnessed = witnessed || o.To.Index >= r.reached.Index && !o.stored.IsZero() && o.stored.Before(r.target.Time)
 	}
 	if r.reached.Time < highest.Time-stampSlack && !witnessed { // its last change may have come after the time
-		return gap(highest, r.reached)
+		return 0, gap(highest, r.reached)
 	}
 
 	// The first change that is left out may have come before it.
@@ -89,13 +90,16 @@ func (r *replay) checkClocks(ctx context.Context, a *Archive, h *History, chain 
 		}
 	}
 	rest := slices.DeleteFunc(slices.Clone(chain), func(o Object) bool { return o.To.Index <= r.reached.Index })
-	for _, log := range rest[:min(len(rest), 2)] {
+	for i, log := range rest {
+		if i >= 2 && r.target.Time.Sub(time.UnixMicro(rest[i-1].To.Time)).Abs() > commit.LatestStamp {
+			break
+		}
 		if err := a.stamps(ctx, log, r.reached.Index, see); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	if next.Index == 0 {
-		return nil
+		return 0, nil
 	}
 	for _, p := range later {
 		if p.Index > next.Index {
@@ -103,7 +107,10 @@ func (r *replay) checkClocks(ctx context.Context, a *Archive, h *History, chain 
 		}
 	}
 	if lowest < next.Time-stampSlack {
-		return gap(r.reached, furthest)
+		return 0, gap(r.reached, furthest)
 	}
-	return nil
+	if r.target.includes(furthest) && next.Time-furthest.Time <= commit.LatestStamp.Microseconds() {
+		return furthest.Index, nil // which may have been acknowledged by then, and all before it had been proposed
+	}
+	return 0, nil
 }

@@ -39,7 +39,7 @@ func (h *History) chainTo(at At) (Chain, *Gap) {
 			}
 			return nil, gap
 		}
-		if end.Time < h.Doubt || h.storedBefore(h.doubtStored) {
+		if h.mayLackAPack(end) {
 			gap.Cause = errDoubt
 			return nil, gap
 		}
@@ -52,9 +52,11 @@ func (h *History) chainTo(at At) (Chain, *Gap) {
 	return nil, gap
 }
 
-// storedBefore reports whether the store had taken all of its states by a time.
-func (h *History) storedBefore(t time.Time) bool {
-	return !slices.ContainsFunc(slices.Concat(h.Bases, h.Logs), func(o Object) bool { return !o.stored.Before(t) })
+// mayLackAPack reports whether one that is lost may have continued a history after its end. Both its leader's clock and
+// the store's must rule that out. When a log was stored tells nothing, since it may have been regrouped from older packs.
+func (h *History) mayLackAPack(end Point) bool {
+	later := func(o Object) bool { return (o.Kind == Base || o.Packed()) && !o.stored.Before(h.doubtStored) }
+	return h.Doubt != 0 && !h.EndKnown() && (end.Time < h.Doubt || !slices.ContainsFunc(slices.Concat(h.Bases, h.Logs), later))
 }
 
 // Lacks returns the gap that a restore would meet, as far as the listing shows, or nil.
@@ -121,10 +123,14 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 				r.reading, err = o, why
 			}
 		}
+		var due uint64
 		if err == nil {
-			err = r.checkClocks(ctx, ps.archive, h, chain)
+			due, err = r.checkClocks(ctx, ps.archive, h, chain)
 		}
-		if err == nil {
+		if due != 0 {
+			at = At{Bookmark: Bookmark{db.Group, due}}
+			continue
+		} else if err == nil {
 			return r.reached, trailer.Cut(f) // a large write may have been under way
 		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrOtherHistory) {
 			return r.reached, err

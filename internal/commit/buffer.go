@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// LatestStamp is how long after its proposal a change may be dated. A leader that was held up learns of its last commit
+// only after a successor has acknowledged later writes. So with right clocks, stamps fall by no more than this.
+const LatestStamp = 200 * time.Millisecond
+
 // A Buffer takes changes from the engine's loop to a consumer, and never makes the loop wait for that.
 // Once it has reached its limit it drops them, which the consumer sees from the positions.
 type Buffer struct {

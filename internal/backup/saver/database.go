@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/commit"
 )
 
 const (
@@ -168,8 +169,10 @@ func (d *database) credit(seen sighting) {
 
 // creditHead goes by the stamp of the last saved change. Another leader's clock says nothing of this one's writes.
 func (d *database) creditHead() {
-	if stamped := time.UnixMicro(d.head.Time); d.head.Term == d.Term || stamped.Before(d.since) {
+	if stamped := time.UnixMicro(d.head.Time); d.head.Term == d.Term {
 		d.savedUpTo(stamped)
+	} else if stamped.Before(d.since) {
+		d.savedUpTo(stamped.Add(-commit.LatestStamp))
 	}
 }
 

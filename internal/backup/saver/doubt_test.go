@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -32,6 +33,54 @@ func TestAFastLeaderHidesNoLostPack(t *testing.T) {
 			}
 		}
 		must(t, w.silentlyShort(g))
+	})
+}
+
+func TestARegroupingOfAFastLeadersPacksHidesNoLostPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 2)
+		g, other := w.groups[0], w.groups[1]
+		w.set(func() { w.ahead = regroupAfter / 2 })
+		w.writeForGood(g)
+		w.set(func() { w.ahead = 0 })
+		w.elect(g, 1)
+		time.Sleep(regroupAfter / 4)
+		for _, written := range []*group{other, g, other, other} {
+			w.writeForGood(written)
+		}
+		time.Sleep(regroupAfter*3/4 + 2*watchEvery)
+		for _, n := range w.nodes {
+			n.stop()
+		}
+		if synctest.Wait(); len(w.objects("/packs/n0/")) > 0 || len(w.objects("/packs/n1/")) != 4 {
+			t.Fatal("the packs are", w.objects("/packs/"))
+		}
+		for _, path := range w.objects("-0000000002-") {
+			must(t, os.Remove(path))
+		}
+		must(t, w.silentlyShort(g))
+		if !w.restorable(w.archive.Packs(nil), other, backup.At{}, other.at.File) {
+			t.Error("a database with a later pack is in doubt too")
+		}
+	})
+}
+
+// The last leader has learned of its last commit only after its successor had acknowledged the next.
+func TestATimeHasEveryWriteThatASuccessorAcknowledgedBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		g := w.groups[0]
+		w.set(func() { w.ahead = commit.LatestStamp })
+		w.write(g, 100)
+		w.set(func() { w.ahead = 0 })
+		w.elect(g, 1)
+		w.write(g, 100)
+		at, want := backup.At{Time: time.Now()}, g.at.File
+		w.write(g, 100)
+		time.Sleep(time.Minute)
+		if !w.restorable(w.archive.Packs(nil), g, at, want) {
+			t.Error("that time is refused")
+		}
 	})
 }
 

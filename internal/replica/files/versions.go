@@ -2,7 +2,6 @@ package files
 
 import (
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -52,10 +51,6 @@ func timeOf(times []commitTime, index uint64) int64 {
 	return 0
 }
 
-// latestStamp is how long after its proposal a change may be dated. A leader that was paused learns of its last commit
-// only after a successor has acknowledged later writes. No silence this short brings an election.
-const latestStamp = 200 * time.Millisecond
-
 // tell comes just before the file takes a unit. One that cannot be read is left out, like one that finds
 // the buffer full.
 func (t tap) tell(f *File, unit entries.Unit, last *pb.Entry) {
@@ -68,7 +63,7 @@ func (t tap) tell(f *File, unit entries.Unit, last *pb.Entry) {
 			if learned == 0 {
 				learned = t.buffer.Now()
 			}
-			change.Time = min(learned, change.Time+latestStamp.Microseconds())
+			change.Time = min(learned, change.Time+commit.LatestStamp.Microseconds())
 		}
 		t.buffer.Add(f.group, f.owner.Config().Name, commit.Position{File: f.Version(), Changed: f.Changed()}, change)
 	}
