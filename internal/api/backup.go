@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -75,9 +76,12 @@ func (b backups) save(r *http.Request, name string) error {
 	return errors.New("not in the backup yet, so a recovery would undo it until `flotilla backup status` is ok again")
 }
 
-// saveRestriction has its say in an endpoint of the migrations, if that keeps one from running.
-func (b backups) saveRestriction(pattern string, serve Endpoint) Endpoint {
-	if b.Backup == nil || pattern != "DELETE /v1/migrations/{name}" && pattern != "PUT /v1/databases/{database}/hold" {
+// saveCatalog has its say in an endpoint of the migrations, if that decides where one runs.
+func (b backups) saveCatalog(pattern string, serve Endpoint) Endpoint {
+	if b.Backup == nil || !slices.Contains([]string{
+		"POST /v1/migrations", "POST /v1/migrations/{name}/resume", "DELETE /v1/migrations/{name}",
+		"PUT /v1/databases/{database}/hold", "DELETE /v1/databases/{database}/hold",
+	}, pattern) {
 		return serve
 	}
 	return thenSave(serve, func(r *http.Request) error { return b.save(r, "") })

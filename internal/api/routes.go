@@ -65,7 +65,7 @@ func (s *Server) administration() map[string]http.Handler {
 		guard(pattern, throttle(serveJSON(endpoint)))
 	}
 	for pattern, endpoint := range s.o.Routes {
-		guard(pattern, throttle(serveJSON(a.inTime(backups{s.o.Backup}.saveRestriction(pattern, endpoint)))))
+		guard(pattern, throttle(serveJSON(a.inTime(backups{s.o.Backup}.saveCatalog(pattern, endpoint)))))
 	}
 	if s.o.Gatherer != nil {
 		guard("GET /metrics", inForce(promhttp.HandlerFor(s.o.Gatherer, promhttp.HandlerOpts{}).ServeHTTP))

@@ -35,6 +35,8 @@ type List struct {
 
 	// Time is when it was saved, in Unix microseconds.
 	Time int64 `json:"-"`
+	// MayBeOld says that a later one is stamped before the time that was asked for too, but by a clock that is in doubt.
+	MayBeOld bool `json:"-"`
 }
 
 // Listed is a database that the directory has.
@@ -92,8 +94,12 @@ func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ err
 		} else if len(docs) == 0 {
 			continue
 		}
-		last := docs[len(docs)-1]
-		l := &List{Time: last.To.Time}
+		sure := len(docs) - 1
+		for sure > 0 && h.mayFollow(docs[sure], by) {
+			sure--
+		}
+		last := docs[sure]
+		l := &List{Time: last.To.Time, MayBeOld: sure < len(docs)-1}
 		if err := a.Read(ctx, last, l); errors.Is(err, ErrDamaged) {
 			if damage = err; !a.listsShard(ctx, h) {
 				rootLost = max(rootLost, l.Time)

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -152,7 +153,11 @@ func (c *Census) find(ctx context.Context, d digest, name string) (*Holding, err
 	case gap != nil && (gap.Cause == errNamesakes || gap.Cause == errReplaced && !rescued):
 		h.Lives, gap.Namesake = nil, true
 	case l.EndedBy(c.at) && !l.outlasts(c.at) && !rescued && l.Ending != Rescued:
-		return nil, nil
+		if !l.mayOutlast(c.at.Time, l.Group == listed) {
+			return nil, nil
+		}
+		h.Lives, h.Gap = nil, l.Unsaved()
+		h.Gap.Cause = errors.New("a clock was wrong, so it may have been deleted before or after that time")
 	}
 	return h, nil
 }

@@ -17,6 +17,9 @@ import (
 // of the proposal, and the one before may be of its commit.
 const stampSlack = int64(2 * time.Second / time.Microsecond)
 
+// storeSlack is how long after its start an upload of a few bytes may be stored, with right clocks.
+const storeSlack = 15 * time.Second
+
 var errClock = errors.New("a node's clock was wrong, so that time does not tell which writes came before it")
 
 // stamps calls visit with the index and time of each change in a log that follows an index. It passes over damage.
@@ -113,4 +116,24 @@ func (r *replay) checkClocks(ctx context.Context, a *Archive, h *History, chain 
 		return furthest.Index, nil // which may have been acknowledged by then, and all before it had been proposed
 	}
 	return 0, nil
+}
+
+// mayFollow reports whether one of a history's lists may be from after a time, in spite of its stamp. The store got it
+// only later, and either the stamps fall, or the store's times are not those of a copy and show a slow clock.
+func (h *History) mayFollow(list Object, t time.Time) bool {
+	earlier := h.Documents[:slices.Index(h.Documents, list)]
+	late := list.stored.Sub(time.UnixMicro(list.To.Time)) > storeSlack
+	return !t.IsZero() && list.stored.After(t) && slices.ContainsFunc(earlier, func(o Object) bool {
+		return list.To.Time < o.To.Time-stampSlack || late && !o.stored.After(t)
+	})
+}
+
+// mayOutlast is mayFollow for a life's end. Listed says that the lists of that time still have it.
+func (l *Life) mayOutlast(t time.Time, listed bool) bool {
+	if t.IsZero() || slices.ContainsFunc(l.Finals, func(o Object) bool { return !o.stored.After(t) }) {
+		return false
+	}
+	ended := earliest(l.Finals)
+	return listed && l.endStoredLate || slices.ContainsFunc(slices.Concat(l.Logs, l.Documents[:min(len(l.Documents), 1)]),
+		func(o Object) bool { return ended < o.To.Time-stampSlack })
 }

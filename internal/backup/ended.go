@@ -27,6 +27,8 @@ type Epitaph struct {
 	Ending Ending `json:"ending,omitempty"`
 	// Config is that of its last [Settings], if the group has committed its own deletion.
 	Config []byte `json:"config,omitempty"`
+	// Sent is when the upload of a [Final] began, in Unix microseconds by its writer's clock.
+	Sent int64 `json:"sent,omitempty"`
 }
 
 // PutEnd saves an end. Its point is the last state if that is known, and otherwise has only a Time, by which it had ended.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
@@ -37,6 +38,8 @@ type Life struct {
 	Ending Ending
 	// dated says that its end bears the time of the deletion, and not that of an upload.
 	dated bool
+	// endStoredLate says that the writer of its end may have had a slow clock.
+	endStoredLate bool
 }
 
 // EncodeSettings returns the Config of a [Settings] or an [Epitaph].
@@ -88,6 +91,7 @@ func (a Catalog) life(ctx context.Context, d digest, db Database, packs *PackVie
 	for _, o := range slices.Concat(h.Finals, h.Documents[max(len(h.Documents)-1, 0):]) {
 		if o.Kind == Final {
 			err = a.getJSON(ctx, o.Key, &saved)
+			l.endStoredLate = l.endStoredLate || saved.Sent != 0 && o.stored.Sub(time.UnixMicro(saved.Sent)) > storeSlack
 		} else {
 			err = a.Read(ctx, o, &saved)
 		}

@@ -56,6 +56,7 @@ func (a *Archive) putMarker(ctx context.Context, o Object, document []byte) erro
 // putFinal saves a [Final].
 func (a *Archive) putFinal(ctx context.Context, e Epitaph, last Point) error {
 	o := a.newObject(a.prefix(e.Database), Final, Point{}, last)
+	e.Sent = time.Now().UnixMicro()
 	if err := a.putJSON(ctx, o.Key, e); err != nil {
 		return err
 	}

@@ -229,3 +229,31 @@ func (m *Migrator) readingNow(ctx context.Context, name string) (*catalog, error
 	}
 	return c, systemsql.Harmless(err)
 }
+
+// SavedLate returns the migrations in a file that one result of Save lacks, and that are in force in a later one.
+func (*Migrator) SavedLate(f *disk.Temp, text, later json.RawMessage) (late []string, _ error) {
+	var then, since savedCatalog
+	json.Unmarshal(text, &then) // a recovery reports one that is lost
+	json.Unmarshal(later, &since)
+	for _, s := range since.Migrations {
+		if s.Stage != withdrawn && !slices.ContainsFunc(then.Migrations, func(had savedMigration) bool { return had.Name == s.Name }) {
+			late = append(late, s.Name)
+		}
+	}
+	if late == nil {
+		return nil, nil
+	}
+	ledger, err := ledgerIn(f)
+	return slices.DeleteFunc(late, func(name string) bool { return ledger[name] == "" }), err
+}
+
+func ledgerIn(f *disk.Temp) (ledger map[string]string, _ error) {
+	size, err := f.Size()
+	if err == nil && size > 0 {
+		err = database.EditImport(f, func(file *sqlite.Conn) (err error) {
+			ledger, err = ledgerOf(file)
+			return err
+		})
+	}
+	return ledger, systemsql.Harmless(err)
+}

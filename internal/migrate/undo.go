@@ -19,6 +19,9 @@ const (
 ) WITHOUT ROWID`
 	writeBookmark = `REPLACE INTO libsql_flotilla_before VALUES (?, ?)`
 	readBookmark  = `SELECT bookmark FROM libsql_flotilla_before WHERE migration = ?`
+	// Those that a restore has run in its file all have the bookmark of the state that the first one found.
+	readSharers = `SELECT migration FROM libsql_flotilla_before WHERE migration < ?1
+		AND bookmark = (SELECT bookmark FROM libsql_flotilla_before WHERE migration = ?1)`
 )
 
 // UseBookmarks names what returns the bookmark of a database whose write lock is held, or nothing. It must
@@ -62,7 +65,7 @@ func (m *Migrator) Before(ctx context.Context, database, migration string) (stri
 	if err != nil {
 		return "", err
 	}
-	results, err := m.exec(ctx, db, hrana.SQL(readBookmark, migration))
+	results, err := m.exec(ctx, db, hrana.SQL(readBookmark, migration), hrana.SQL(readSharers, migration))
 	if lacksTable(err) || err == nil && len(results[0].Rows) == 0 {
 		// An earlier request may have restored it between the two reads.
 		if applied, err = m.Applied(ctx, database); err != nil || !slices.Contains(applied, migration) {
@@ -72,6 +75,15 @@ func (m *Migrator) Before(ctx context.Context, database, migration string) (stri
 			"from before", cluster.ErrRefused, database, migration)
 	} else if err != nil {
 		return "", systemsql.Harmless(err)
+	}
+	for _, row := range results[1].Rows {
+		c, err := m.readingNow(ctx, database)
+		if err != nil {
+			return "", err
+		} else if earlier := row[0].Text(); c.holds(database) || c.index(earlier) < 0 {
+			return "", fmt.Errorf("%w: a restore gave %q %s and %s in one step, and it would not get the first again; "+
+				"to take both back, give --before-migration %[3]s", cluster.ErrRefused, database, earlier, migration)
+		}
 	}
 	return results[0].Rows[0][0].Text(), nil
 }

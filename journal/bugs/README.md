@@ -6,6 +6,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Open**, and so among the [known issues](../../README.md#known-issues)
 
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
+- [A clone of an idle cluster can end the original's tokens in a recovery](clone-of-an-idle-cluster-ends-its-tokens.md)
+- [A former archive that the nodes cannot write to misses later revocations](closed-former-bucket-warns-on-every-revocation.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
 - [A crash loses the last seconds of usage](crash-loses-usage.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
@@ -38,6 +40,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 - [The audit log lost lines, and left out what was done](audit-line-omits-what-was-done.md)
 - [A bookmark, or a fork by time, lacked an acknowledged write](bookmark-of-a-deposed-leader-is-stale.md)
+- [A broken answer without a length passed for a damaged object](broken-answer-passes-for-a-short-object.md)
 - [A browser's write committed, and its page was told NOT_APPLIED](browsers-repeat-is-told-not-applied.md)
 - [A recovery exited 0 although the bucket had lost a pack with its marker](bucket-loses-its-newest-pack-and-recovery-exits-0.md)
 - [A call that never ran was not always told so](call-that-never-ran-is-not-told-so.md)
@@ -46,7 +49,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A folder that was carried to another cluster was read under today's rules](carried-migrations-leave-new-databases-empty.md)
 - [`salvage --choose` took a file that had been damaged on its way](choice-takes-a-file-damaged-on-its-way.md)
 - [A clone could erase from its original's archive, lock it, and revive its tokens](clone-changes-its-originals-archive.md)
-- [After a move to another bucket, each revocation said that it was not in the backup](closed-former-bucket-warns-on-every-revocation.md)
 - [A column's name that is not UTF-8 was shown with U+FFFD](column-name-that-is-not-utf8-is-changed.md)
 - [COMMIT went on without a call that the node could not read](commit-after-a-failed-call-commits-half.md)
 - [COMMIT and ROLLBACK answered for another transaction](commit-answers-for-the-transaction-before.md)
@@ -81,11 +83,13 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After a node's death, a sound Go program's statement got SQLITE_MISUSE](go-pool-gets-misuse-after-a-restart.md)
 - [The Go driver's WebSocket doubled and lost writes](go-socket-repeats-a-write-that-a-paused-node-holds.md)
 - [Going back to 0.1.0 purged the only copies of a deleted database](going-back-destroys-unsaved-remains.md)
+- [A regrouping that failed halfway was reported as a lost pack](half-a-regrouping-is-called-a-loss.md)
 - [A change of leader made the backup `behind` for a moment](handover-is-called-behind.md)
 - [A harmless view slowed every statement](harmless-view-slows-every-statement.md)
 - [Status said "Healthy" just after writes were refused for room](healthy-after-a-refusal-for-room.md)
 - [Status said "Healthy" before a move out of a zone was over](healthy-before-a-move-out-of-a-zone-is-over.md)
 - [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
+- [An upload failed for good above 78 GiB, or if the store was slow to complete it](huge-or-slow-upload-fails-for-good.md)
 - [The import of a folder left out dumps and holds](import-of-a-folder-leaves-out-its-dumps.md)
 - [A database that 0.1.0 imported before any migration got them all](import-of-the-last-release-gets-every-migration.md)
 - [An import started a migration after its withdrawal](import-starts-a-migration-after-its-withdrawal.md)
@@ -100,6 +104,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A fork that was held up made a database under a name that had been deleted meanwhile](late-fork-revives-a-deleted-name.md)
 - [A file system that told of a lack of space only at the sync ended the node](late-lack-of-space-ends-the-node.md)
 - [Restores and forks went by the name alone](late-restore-overwrites-a-namesake.md)
+- [A restore by time could lack a write that a new leader had acknowledged](late-stamp-hides-a-successors-write.md)
 - [An upload that landed late made idle databases unrestorable](late-upload-makes-idle-databases-unrestorable.md)
 - [A leader that alone cannot reach the bucket has no second holder](leader-cut-off-from-the-bucket-has-no-second-holder.md)
 - [The ledger example posted another amount than it was given](ledger-example-changes-an-amount.md)
@@ -144,6 +149,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A query that commits could fail with "the statement is a long one"](query-that-commits-is-called-long.md)
 - [Statements behind a refused BEGIN committed one by one](queued-begin-commits-half.md)
 - [A repeated recovery called other data recovered](recovery-after-a-rehearsal-keeps-the-rehearsal.md)
+- [A recovery by time believed a clock that was set back later](recovery-by-time-believes-a-slow-clock.md)
+- [A recovery by time had databases with a migration, and a cluster without it](recovery-by-time-forgets-a-migration.md)
 - [A recovery revived tokens, and an undelete lifted a suspension](recovery-forgets-a-revocation-after-an-undelete.md)
 - [A recovery ran a withdrawn migration again](recovery-reruns-a-withdrawn-migration.md)
 - [A lost PRAGMA foreign_keys = OFF let a refill empty child tables](refill-after-a-missed-pragma-empties-children.md)
@@ -157,6 +164,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A socket that had renewed its token lost its cursor](renewed-token-loses-its-cursor.md)
 - [An import with `--applied-through` could not be repeated](repeated-import-with-a-past-differs.md)
 - [A recovery after a rehearsal ran a withdrawn migration](repeated-recovery-runs-a-withdrawn-migration.md)
+- [Stopping or moving the backup during an outage deleted the unsaved history](replacing-an-archive-drops-the-spool.md)
 - [After two restores, replicas differed unnoticed, and the last copy of a write was destroyed](replicas-differ-unnoticed-after-two-restores.md)
 - [The backup confused databases that had had the same name](rescue-deletes-a-live-namesake.md)
 - [A rescue dropped the databases that only the backup had](rescue-of-a-lost-cell-ignores-the-backup.md)
@@ -167,12 +175,14 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [No database could be rescued while a node of another cell was down](rescue-waits-for-an-unrelated-node.md)
 - [A restart with a slow clock ended the cluster's backup](restart-with-a-slow-clock-ends-the-backup.md)
 - [A whole cell that restarted without the root refused sign-ups](restarted-cell-refuses-sign-ups.md)
+- [An import that was restored over a namesake got all its migrations again](restore-in-place-forgets-an-imports-past.md)
 - [A restore or fork outlived its token](restore-outlives-its-token.md)
 - [A restore of a canary exited 0, and its migration ran again](restore-reruns-a-paused-migration.md)
 - [A restore took back writes that the store had lost, so that they were nowhere](restore-takes-back-writes-that-the-store-has-lost.md)
 - [A state from before `--applied-through` got the adopted migrations again](restore-to-before-adoption-repeats-migrations.md)
 - [A node that returned from an abandoned history undid later changes to the cluster](returning-node-undoes-later-changes.md)
 - [A node that returned from an abandoned history undid revocations, and turned the backup off](returning-node-undoes-later-revocations.md)
+- [A node that had been down uploaded an erased database's rows](returning-node-uploads-an-erased-database.md)
 - [After confirmations in two histories, both sides set their replicas aside](rival-confirmations-retire-both-sides.md)
 - [After the bucket was rolled back, status said ok of writes that could not be restored](rolled-back-bucket-goes-unnoticed.md)
 - [A cluster that was rolled back by one write saved a chain that could not be restored](rolled-back-cluster-mixes-two-histories.md)
@@ -213,7 +223,9 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A test of backup failed now and then, on a folder that was being deleted](test-walks-a-folder-that-is-deleted.md)
 - [Three databases could take all of a node's connections](three-databases-take-all-connections.md)
 - [A rehearsal's token opened the real cluster](token-of-one-cluster-opens-another.md)
+- [An undelete forgot a later suspension, spent keys and the last restore](undelete-forgets-what-came-after-its-state.md)
 - [An undelete was refused for good while the nodes were still saving its last state](undelete-is-refused-while-its-copies-are-saved.md)
+- [The undo of a migration that a restore had run took back earlier ones too](undo-of-a-rerun-migration-goes-too-far.md)
 - [An undo passed over the databases that had been rescued since their restore](undo-passes-over-rescued-databases.md)
 - [A migration ran or skipped a foreign key's action without having asked for that](unmarked-file-of-another-tool-cascades.md)
 - [A socket that did not read its cursor's answers got a node killed](unread-cursor-fetches-kill-a-node.md)

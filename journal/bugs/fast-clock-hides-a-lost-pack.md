@@ -9,8 +9,8 @@ And a steward whose clock was a day ahead deleted the markers that prove a loss.
 
 **Cause.** Each compared the clocks of two nodes.
 
-**Fix.** Each also goes by the store's own times. A hole still goes unseen if the fast leader's packs were regrouped after it.
+**Fix.** Each also goes by the store's own times. At first the time of a regrouped log counted too, which hid the hole again. Now only a later pack or base clears a database, or its known end.
 
-**Tests.** `saver.TestAFastLeaderHidesNoLostPack` and `TestAFastStewardKeepsTheProofOfALoss`.
+**Tests.** `saver.TestAFastLeaderHidesNoLostPack`, `TestARegroupingOfAFastLeadersPacksHidesNoLostPack` and `TestAFastStewardKeepsTheProofOfALoss`.
 
-**Cost.** A copy of an archive that has such a hole may doubt more of its databases, since copying changes those times.
+**Cost.** A copy of an archive that has such a hole may doubt more of its databases, since copying changes those times. While a hole lasts, a database whose later packs are all regrouped is doubted too.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/harness"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // snapshot returns a function that puts a cluster of one node back as it is now. So one node can play a cluster and its
@@ -113,6 +115,46 @@ func TestAFormerArchiveIsNamedUntilItHasHeardOfARevocation(t *testing.T) {
 			t.Error(out)
 		}
 	}
+}
+
+func TestAFormerArchiveThatWasClosedRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	leaked := s.token("acme")
+	s.start()
+	former := s.bucket
+	s.bucket = storetest.Start(t)
+	s.start()
+	former.Set(storetest.Full)
+	s.want(0, "", "db revoke acme")
+	s = s.destroy()
+	s.try("backup recover --from", former.URL)
+	s.wantRows("acme", 0)
+	var broken error
+	if _, err := (harness.Client{URL: s.node().URL, Token: leaked}).Exec("acme", "SELECT 1"); err == nil {
+		broken = errors.New("a token that was revoked works again")
+	}
+	knownbug.Expect(t, "closed-former-bucket-warns-on-every-revocation", broken)
+}
+
+func TestACloneOfAnIdleClusterEndsNoneOfItsTokens(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	good := s.token("acme")
+	s.start()
+	clone := s.snapshot()
+	clone()
+	s.want(0, "", "db revoke acme")
+	s.awaitSaved()
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+	_, broken := harness.Client{URL: s.node().URL, Token: good}.Exec("acme", "SELECT 1")
+	if harness.Status(broken) != http.StatusUnauthorized {
+		s.must(broken)
+	}
+	knownbug.Expect(t, "clone-of-an-idle-cluster-ends-its-tokens", broken)
 }
 
 func TestAForkThatIsHeldUpRevivesNoNameThatWasDeletedMeanwhile(t *testing.T) {

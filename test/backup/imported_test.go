@@ -50,3 +50,18 @@ func TestAStateFromBeforeAnAdoptionIsLeftAlone(t *testing.T) {
 		s.wantRows(name, rows)
 	}
 }
+
+func TestAnImportThatIsRestoredOverANamesakeIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	s, file := newSite(t, 1), filepath.Join(t.TempDir(), "old.db")
+	s.create("own")
+	s.want(0, "", "db export own", file)
+	s.want(0, "", "db import acme", file)
+	s.start()
+	imported := s.bookmark("acme")
+	s.must(s.node().Delete("acme"))
+	s.create("acme")
+	s.want(0, "Restored", "db restore acme --at", imported)
+	s.want(3, "left alone", "migrate", s.migration("1_row", insert))
+	s.wantRows("acme", 0)
+}

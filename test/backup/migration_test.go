@@ -1,9 +1,13 @@
 package backup
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/harness"
 )
 
 func TestAMigrationIsNotUndoneOnlyToRunAgain(t *testing.T) {
@@ -33,4 +37,55 @@ func TestAMigrationThatFollowsARestoreCanBeUndone(t *testing.T) {
 		s.want(0, "Restored 1 database", "db restore --all --migrate --before-migration", migration)
 		s.wantRows("acme", rows)
 	}
+}
+
+func TestARecoveryToJustAfterAMigrationHasIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	s.want(0, "", "migrate --hold shop")
+	s.want(0, "", "migrate", s.migration("001_table", "CREATE TABLE t (n)"))
+	migrated := now()
+	s.must(s.node().Admin(http.MethodDelete, "/v1/databases/shop/hold", nil, nil))
+	released := now()
+	s.want(0, "", "migrate --hold later")
+	for name, at := range map[string]string{"acme": migrated, "shop": released} {
+		spare := s.sibling()
+		spare.want(0, "Recovered", "backup recover --at "+at, "--from", s.bucket.URL)
+		spare.must(spare.node().Create(name, nil))
+		spare.Eventually(name+" has the migration", func() error {
+			_, err := spare.node().Exec(name, "SELECT * FROM t")
+			return err
+		})
+	}
+}
+
+func TestARecoveryNamesAMigrationThatWasSavedLate(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.bucket.Set(storetest.Cut)
+	s.want(0, "", "migrate", s.migration("002_row", insert))
+	at := now()
+	s.awaitState("behind")
+	s.restart(harness.Stop) // which ends the uploads that had begun before that time
+	s.bucket.Set(storetest.None)
+	s.awaitSaved()
+	s = s.destroy()
+	s.want(3, "it has 002_row", "backup recover --at "+at, "--from", s.bucket.URL)
+}
+
+func TestTheUndoOfAMigrationThatARestoreRanTakesBackNoOther(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	before, dir := s.bookmark("acme"), s.migration("002_good", insert)
+	s.must(os.WriteFile(filepath.Join(dir, "003_bad.sql"), []byte(insert), 0o600))
+	s.want(0, "", "migrate", dir)
+	s.want(0, "Restored", "db restore acme --migrate --at", before)
+	s.want(0, "", "migrate --hold acme")
+	s.want(1, "--before-migration 002_good", "db restore acme --before-migration 003_bad")
+	s.wantRows("acme", 2)
 }

@@ -17,27 +17,29 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
+// keyed adds a row to acme under an idempotency key.
+func (s *site) keyed(key string, more ...string) error {
+	client := s.node().Client
+	client.Key = key
+	var err error
+	s.Eventually("the call is taken", func() error {
+		if _, err = client.Exec("acme", append(more, insert)...); harness.Code(err) == "NOT_APPLIED" { // as on a starved machine
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
 func TestARestoreKeepsTokensAndKeysAndCanBeUndone(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)
 	s.create("acme")
 	s.start()
-	keyed := func(key string, more ...string) error {
-		client := s.node().Client
-		client.Key = key
-		var err error
-		s.Eventually("the call is taken", func() error {
-			if _, err = client.Exec("acme", append(more, insert)...); harness.Code(err) == "NOT_APPLIED" { // as on a starved machine
-				return err
-			}
-			return nil
-		})
-		return err
-	}
-	s.must(keyed("kept"))
+	s.must(s.keyed("kept"))
 	token, before := s.token("acme"), now()
-	s.must(keyed("undone"))
-	s.must(keyed("large", "CREATE TABLE later AS SELECT randomblob(1 << 20)"))
+	s.must(s.keyed("undone"))
+	s.must(s.keyed("large", "CREATE TABLE later AS SELECT randomblob(1 << 20)"))
 
 	s.want(1, "REFUSED", "db restore acme")
 	s.want(1, "REFUSED", "db undelete acme --at", before)
@@ -48,8 +50,8 @@ func TestARestoreKeepsTokensAndKeysAndCanBeUndone(t *testing.T) {
 	s.want(0, "Restored acme", "db restore acme --at", before)
 	s.wantRows("acme", 1)
 	s.wantAccess("acme", token, true)
-	s.must(keyed("kept"))
-	if err := keyed("undone"); err == nil || !strings.Contains(err.Error(), "restored") {
+	s.must(s.keyed("kept"))
+	if err := s.keyed("undone"); err == nil || !strings.Contains(err.Error(), "restored") {
 		t.Errorf("the repeat of a call that was undone: %v", err)
 	}
 	s.exec("acme", insert)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -136,4 +137,24 @@ func TestAKillLeavesNoGapInDatabasesThatWereWrittenOnce(t *testing.T) {
 	if st := s.await("level", func(st status) bool { return st.Gaps > 0 || st.State == "ok" && st.Lag < 5 }); st.Gaps > 0 {
 		t.Fatalf("%+v", st)
 	}
+}
+
+func TestAStopDuringAnOutageGivesUpNoHistory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.bucket.Set(storetest.Cut)
+	s.exec("acme", insert)
+	at := now()
+	s.exec("acme", "DELETE FROM t")
+	s.want(0, "", "backup stop")
+	s.restart(harness.Stop)
+	s.bucket.Set(storetest.None)
+	s.Eventually("the former archive has the row", func() error {
+		if rows, refusal := s.export("acme", "--at", at); rows != 1 {
+			return fmt.Errorf("it has %d: %s", rows, refusal)
+		}
+		return nil
+	})
 }

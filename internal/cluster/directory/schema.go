@@ -27,8 +27,13 @@ func (s Schema) PastUnknown() bool { return s.Migrated == PastUnknown }
 
 // NotePastUnknown is for a database that is being created.
 func (d *Directory) NotePastUnknown(ctx context.Context, name string) error {
-	_, err := d.change(ctx, name, hrana.SQL(`UPDATE databases SET migrated = ?2 WHERE name = ?1 AND state = 1 AND `+owned,
-		name, PastUnknown))
+	return d.NotePastUnknownOf(ctx, name, 0)
+}
+
+// NotePastUnknownOf is also for a live one of some group, whose file is about to be replaced.
+func (d *Directory) NotePastUnknownOf(ctx context.Context, name string, group uint64) error {
+	_, err := d.change(ctx, name, hrana.SQL(`UPDATE databases SET migrated = ?2, noted = noted + (state = 2)
+		WHERE name = ?1 AND (state = 1 AND ?3 = 0 OR state = 2 AND id = ?3) AND `+owned, name, PastUnknown, group))
 	return err
 }
 

@@ -140,10 +140,16 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 	if err = cmp.Or(b.checkID(ctx, tenants.Ref{Name: source, ID: c.SourceID}), err); err != nil {
 		return restored, err
 	}
-	settings := multiraft.Settings{MaxSize: h.Settings.MaxSize}
+	last, err := a.lastHeir(ctx, h.Database)
+	if err != nil {
+		return restored, err
+	} else if last == nil || !last.Described {
+		last = h
+	}
+	settings := multiraft.Settings{MaxSize: last.Settings.MaxSize}
 	var founded func(context.Context, uint64) error
 	if source == c.Name { // it is undeleted
-		settings.Suspension, settings.SuspensionVersion = h.Settings.Suspension, h.Settings.SuspensionVersion
+		settings.Suspension, settings.SuspensionVersion = last.Settings.Suspension, last.Settings.SuspensionVersion
 		founded = func(ctx context.Context, group uint64) error {
 			err := b.checkID(ctx, tenants.Ref{Name: source, ID: c.SourceID}) // which the reservation now keeps
 			if err == nil && b.View().Backup.Conflict == "" {
@@ -157,11 +163,28 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		if err != nil {
 			return err
 		}
+		if source == c.Name && !at.Latest() {
+			if err := f.spendKeysOf(ctx, b, a, last.Database, since); err != nil {
+				return err
+			}
+		}
 		restored = Restored{c.Name, reached}
 		f.life = heirOf(ctx, b, a, h.Database, cmp.Or(at.Time, reached.Time), since)
 		return b.createCopy(ctx, source, c, f, settings, founded)
 	})
 	return restored, err
+}
+
+// lastHeir returns the last life that rescues and undeletes have made from a group, or its own, or nil if it has none.
+func (a *reader) lastHeir(ctx context.Context, db backup.Database) (last *backup.Life, _ error) {
+	lives, err := a.Lives(ctx, db.Name, new(backup.PackView))
+	var lineage []*backup.Life
+	for _, l := range lives {
+		if l.Group == db.Group || slices.ContainsFunc(lineage, l.Continues) {
+			lineage, last = append(lineage, l), l
+		}
+	}
+	return last, unreadable(err)
 }
 
 func (b *Backup) checkID(ctx context.Context, db tenants.Ref) error {

@@ -136,8 +136,14 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 			done = b.foresee(ctx, o, at, next.Mark)
 			return nil
 		}
+		f.life = heirOf(ctx, b, a, h.Database, cmp.Or(at.Time, next.Time), since)
 		if err := f.migrate(ctx, b.o.Migrations, o.Name, o.Copy, next.Bookmark); err != nil {
 			return err
+		}
+		if f.pastUnknown {
+			if err := b.Directory().NotePastUnknownOf(ctx, o.Name, o.Group); err != nil {
+				return o.failure(err)
+			}
 		}
 		done, err = b.overwrite(ctx, o, f, found, next)
 		return err

@@ -6,11 +6,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -70,7 +73,8 @@ func (b *Backup) inspect(db sqlite.Source, read func(*sqlite.Conn) error) error 
 	return cmp.Or(conn.Fault(), err)
 }
 
-// ownReceipt returns zero for one that a group has not got by a restore of its own, or of those that it was rescued from.
+// ownReceipt returns zero for one that a group has not got by a restore of its own, or of those that it was rescued
+// or undeleted from.
 func (o order) ownReceipt(ctx context.Context, b *Backup, r receipt) (receipt, error) {
 	if r.Order == "" || r.Group == o.Group {
 		return r, nil
@@ -83,7 +87,17 @@ func (o order) ownReceipt(ctx context.Context, b *Backup, r receipt) (receipt, e
 			return r, nil
 		}
 	}
-	return receipt{}, err
+	if err != nil {
+		return receipt{}, err
+	}
+	a, err := b.open(ctx)
+	if err != nil {
+		return receipt{}, err
+	}
+	if heir, err := a.lastHeir(ctx, backup.Database{Name: o.Name, Group: r.Group}); heir == nil || heir.Group != o.Group {
+		return receipt{}, err
+	}
+	return r, nil
 }
 
 // readReceipt is zero if the file has never been restored.
@@ -117,6 +131,28 @@ func (b *Backup) writeReceipt(f *scratch, replaced sqlite.Source, r receipt) err
 				file.Query("REPLACE INTO "+receiptTable+" (rowid, receipt) VALUES (1, ?)",
 					[]sqlite.Value{{Type: sqlite.Text, Bytes: text}}, nil),
 				file.Query("COMMIT", nil, nil))
+		})
+	})
+}
+
+// spendKeysOf gives the file the keys of a deleted database's last saved state, as writeReceipt does for a live one.
+func (f *scratch) spendKeysOf(ctx context.Context, b *Backup, a *reader, db backup.Database, since time.Time) error {
+	temp, err := disk.NewTemp(b.o.TempDir)
+	if err != nil {
+		return unreadable(err)
+	}
+	defer temp.Close()
+	_, _, err = a.packs.RestoreNearest(ctx, db, backup.At{}, since, &scratch{Temp: temp, room: f.room})
+	if errors.Is(err, backup.ErrNotRestorable) { // and so are its keys
+		return nil
+	}
+	size, failed := temp.Size()
+	if err = cmp.Or(err, failed); err != nil {
+		return unreadable(err)
+	}
+	return b.inspect(io.NewSectionReader(temp, 0, size), func(last *sqlite.Conn) error {
+		return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
+			return errors.Join(file.Query("BEGIN", nil, nil), database.CarryKeys(last, file), file.Query("COMMIT", nil, nil))
 		})
 	})
 }

@@ -1,12 +1,14 @@
 package restore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -178,6 +180,9 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	if err := r.Amend(ctx, r.recordMoment); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(lists, func(l *backup.List) bool { return l.Parts != nil && l.MayBeOld }) {
+		r.note("a clock was wrong, so the migrations and holds may be from before that time; check them with `flotilla migrate`")
+	}
 	latest := lists
 	if !r.at.Latest() {
 		if latest, err = r.from.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
@@ -328,6 +333,9 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 	}
 	err = r.withFile(ctx, func(f *scratch) error {
 		reached, err := r.rebuild(ctx, l.Database, f, &result)
+		if err == nil {
+			err = r.checkLedger(f, &result)
+		}
 		if err != nil {
 			return err
 		}
@@ -350,4 +358,17 @@ func (r *recovery) rebuild(ctx context.Context, db backup.Database, f *scratch, 
 		}
 	}
 	return reached, unreadable(err)
+}
+
+// checkLedger names the migrations that had run by the recovery's time, though the list of that time lacks them.
+func (r *recovery) checkLedger(f *scratch, result *Recovered) error {
+	if bytes.Equal(r.parts[migrationsPart], r.later[0]) {
+		return nil
+	}
+	late, err := r.o.Migrations.SavedLate(f.Temp, r.parts[migrationsPart], r.later[0])
+	if len(late) > 0 {
+		result.Problem = cmp.Or(result.Problem, fmt.Sprintf("it has %s, which the cluster had not saved by then; "+
+			"run `flotilla migrate` with your folder, or other databases will lack that", strings.Join(late, ", ")))
+	}
+	return err
 }

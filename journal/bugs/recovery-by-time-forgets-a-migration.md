@@ -1,0 +1,16 @@
+# A recovery by time had databases with a migration, and a cluster without it
+
+Status: fixed
+
+**Found by.** The tester of backup, from the code, and the tester of the operator's tools.
+
+**How it showed.** It exited with 0, and new databases lacked the migration. That took a time within seconds of `flotilla migrate`, or within an outage of the bucket. A hold that had just been released came back too.
+
+**Cause.** Changes are dated by their commit, and the list of migrations by its upload.
+
+**Fix.** A migration, a resumption and the release of a hold are now saved before they are answered, like a hold. If the bucket was away, the recovery names each database that has a migration which the list lacks, and exits with 3.
+It does not install that one, since nothing tells whether it was still paused at the time.
+
+**Test.** `TestARecoveryToJustAfterAMigrationHasIt` and `TestARecoveryNamesAMigrationThatWasSavedLate` in `test/backup`.
+
+**Cost.** An upload of the list for each such request, and a wait of up to four seconds while the store hangs.

@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+func TestAnUndeleteToAnEarlierLifeHasTheLastSettings(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	first := s.bookmark("acme")
+	s.must(s.node().Delete("acme"))
+	s.want(0, "Undeleted", "db undelete acme")
+	s.want(0, "", "db limit acme 50MiB")
+	s.want(0, "", "db suspend acme --writes-only")
+	s.must(s.node().Delete("acme"))
+	s.want(0, "Undeleted", "db undelete acme --at", first)
+	s.wantLimit("acme", 50<<20)
+	s.want(0, "WRITES SUSPENDED", "db describe acme")
+}
+
+func TestKeysStaySpentAfterAnUndeleteToAnEarlierState(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	before := s.bookmark("acme")
+	s.must(s.keyed("payment"))
+	s.must(s.node().Delete("acme"))
+	s.want(0, "Undeleted", "db undelete acme --at", before)
+	if err := s.keyed("payment"); harness.Code(err) != "IDEMPOTENCY_EXPIRED" {
+		t.Errorf("the repeat of a call that was taken back: %v", err)
+	}
+}
+
+func TestARestoreCanBeUndoneAfterAnUndelete(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	empty := s.bookmark("acme")
+	s.exec("acme", insert)
+	s.want(0, "Restored", "db restore acme --at", empty)
+	s.must(s.node().Delete("acme"))
+	s.want(0, "Undeleted", "db undelete acme")
+	s.want(0, "Restored", "db restore acme --undo")
+	s.wantRows("acme", 1)
+}
