@@ -205,20 +205,13 @@ func (m *Migrator) Pending(ctx context.Context, name string, f *disk.Temp) (pend
 	if err != nil || n == 0 {
 		return nil, err
 	}
-	var ledger map[string]string
-	size, err := f.Size()
-	if err == nil && size > 0 {
-		err = database.EditImport(f, func(file *sqlite.Conn) (err error) {
-			ledger, err = ledgerOf(file)
-			return err
-		})
-	}
+	ledger, err := ledgerIn(f)
 	for _, r := range c.history[:n] {
 		if ledger[r.name] == "" {
 			pending = append(pending, r.name)
 		}
 	}
-	return pending, systemsql.Harmless(err)
+	return pending, err
 }
 
 // readingNow asks the root, which has a withdrawal first, and does without it as a creation would.
