@@ -498,6 +498,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A disk quota that was used up ended the node](quota-ends-the-node.md)
 - [Behind a very slow link, a rebuild never ends](rebuild-on-a-very-slow-link.md)
 - [After a slow disk has recovered, checkpoints keep their lowest pace](recovered-disk-keeps-its-lowest-pace.md)
+- [A store that had refused and then fell silent was `failing` or `behind` by chance](refusal-outlasts-a-silent-store.md)
 - [A rescue that was refused had an old disk believed](refused-rescue-ends-a-wait.md)
 - [After a refused `ROLLBACK`, a connection failed every statement for good](refused-rollback-leaves-a-stream-stuck.md)
 - [Refusing a call that was full of colons took five seconds of CPU](refusing-colons-takes-seconds.md)

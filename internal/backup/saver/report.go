@@ -127,6 +127,14 @@ func (a *attempt) state() State {
 	return OK
 }
 
+// stateBeside lets no refusal stand while the reading of the key gets no answer, since nothing is tried again meanwhile.
+func (a *attempt) stateBeside(key attempt) State {
+	if errors.Is(a.err, store.ErrRefused) && key.state() == Behind {
+		return Behind
+	}
+	return a.state()
+}
+
 // attempt does a chore, and records and returns how that ended.
 func (s *Saver) attempt(c chore, do func() error) error {
 	a := &s.chores[c]
@@ -204,7 +212,7 @@ func (s *Saver) reportChores(r *Report) {
 		r.note(Conflict, "the archive is not this cluster's alone: %v", s.conflict)
 	}
 	for c, a := range s.chores {
-		r.note(a.state(), "%s: %v", choreNames[c], a.err)
+		r.note(a.stateBeside(s.chores[readingKey]), "%s: %v", choreNames[c], a.err)
 	}
 	if a := s.chores[readingKey]; a.began.After(a.ended) && time.Since(a.began) > silentAfter {
 		r.note(Behind, "the store has not answered for %v", time.Since(a.began).Round(time.Second))
@@ -261,7 +269,7 @@ func (s *Saver) reportDatabases(r *Report) {
 		case d.drill.Kind == backup.Passed:
 			r.Drills++
 		}
-		if state := d.failure.state(); state != OK {
+		if state := d.failure.stateBeside(s.chores[readingKey]); state != OK {
 			note(&failing, state, d, d.failure.err)
 		}
 	}
