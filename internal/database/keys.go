@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/flotilla-db/flotilla/internal/database/spent"
+	"github.com/flotilla-db/flotilla/internal/database/staged"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -20,6 +21,7 @@ type keyTable struct {
 	m          *Manager
 	head       *pages.Head // needed only if conn may be in a tenant's transaction
 	conn       *sqlite.Conn
+	file       *staged.File      // conn's, if that can stage
 	maxSize    int64             // of the database, as conn has it
 	spare      *sqlite.Conn      // see query
 	onSpare    bool              // until closeSpare, also outside a transaction
@@ -61,10 +63,13 @@ var errKeyRecord = &sqlite.Error{Code: "SQLITE_CORRUPT", Message: "its record is
 
 // query runs Flotilla's own SQL. While the connection is in a tenant's transaction it can only
 // read, and does so on a spare: the transaction may have used up the connection's memory, and an
-// error could roll it back.
+// error could roll it back. But once the call has committed to a draft, only the connection sees a whole database.
 func (k *keyTable) query(sql string, row func(*sqlite.Stmt), args ...sqlite.Value) (err error) {
 	conn := k.conn
 	if !conn.Autocommit() || k.onSpare {
+		if k.file != nil && k.file.HasCommit() {
+			return sqlite.ReadAside(conn, sql, args, row)
+		}
 		if k.spare == nil {
 			readOnly := struct{ sqlite.Source }{k.head}
 			if k.spare, err = sqlite.Open(readOnly, k.m.options.forWriter()); err != nil {

@@ -215,3 +215,18 @@ func TestWhatAFailedWriteHasStagedDoesNotRaiseTheSizeLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestKeysAreReadRightlyAfterALargeCommitOfTheSameCall(t *testing.T) {
+	const fill = "INSERT INTO big (text) SELECT text FROM big LIMIT 1700;"
+	h := withLargeTable(t, Options{})
+	h.expect("ok ok", sequence(`CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (p REFERENCES p ON DELETE CASCADE);
+		INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)`), closeStream)
+	h.depose(multiraft.ErrNotApplied, false)
+	h.expect("ok ok", sequence(fill+fill+"UPDATE big SET n = 2, extra = 2 WHERE id = 1"), closeStream)
+	for i := range 200 {
+		h.keyed(fmt.Sprint(i)).expect("ok ok", fmt.Sprint("DELETE FROM big WHERE id = ", i), closeStream)
+	}
+	h.expect("SQLITE_MISUSE ok", keysOff, closeStream)
+	h.expect("SQLITE_CONSTRAINT ok", sequence("VACUUM; DELETE FROM p"), closeStream)
+	h.expect("1", "SELECT count(*) FROM c")
+}

@@ -136,3 +136,12 @@ func TestARefillAfterAScriptThatLeftForeignKeysOffKeepsTheChildren(t *testing.T)
 	}
 	knownbug.Expect(t, "script-leaves-foreign-keys-off-for-no-later-call", broken)
 }
+
+func TestOrFailKeepsItsRowsAfterAMissedOffUnlessAnActionRan(t *testing.T) {
+	h := newFamily(t, "CASCADE ON UPDATE SET NULL")
+	h.expect("ok", "INSERT INTO p (id) VALUES (2), (3), (13)")
+	h.expect("SQLITE_MISUSE ok", keysOff, closeStream)
+	const state = "SELECT sum(id), (SELECT p FROM c) FROM p"
+	h.expect("SQLITE_CONSTRAINT 19,1", "UPDATE OR FAIL p SET id = id + 10 WHERE id < 10", state)
+	h.expect("ok SQLITE_CONSTRAINT ok 29,1", "BEGIN", "UPDATE OR FAIL p SET id = id + 10 WHERE id IN (2, 3)", "COMMIT", state)
+}

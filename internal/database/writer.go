@@ -61,7 +61,7 @@ func (t *tenant) connect() error {
 			t.large.file = nil
 			return err
 		}
-		t.conn, t.keys = conn, &keyTable{m: t.m, head: t.head, conn: conn, unrecorded: &t.strayPragma}
+		t.conn, t.keys = conn, &keyTable{m: t.m, head: t.head, conn: conn, file: t.large.file, unrecorded: &t.strayPragma}
 	}
 	// A transaction keeps the limit that it began with.
 	if size := cmp.Or(t.settings.MaxSize, o.MaxSize); size != t.keys.maxSize && t.txn == nil {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
@@ -74,6 +76,10 @@ func wouldAct(c *Conn, sql string, args []Value) (bool, error) {
 	alone := c.Autocommit()
 	rowid, changes, total, written := c.c.last_rowid, c.c.changes, c.c.total_changes, c.RowsWritten
 	outcome := c.atomically(func() error { return cmp.Or(execEitherWay(c, sql, args), errRehearsed) })
+	if e, ok := outcome.(*Error); ok && strings.HasPrefix(e.Code, result.CodeConstraint) && c.fault == nil &&
+		c.Autocommit() == alone && failsEitherWay(c, sql, args) {
+		outcome = errRehearsed // it must run all the same, since OR FAIL keeps rows
+	}
 	c.c.last_rowid, c.c.changes, c.c.total_changes, c.RowsWritten = rowid, changes, total, written
 	if outcome != errRehearsed && outcome != errActs {
 		return false, outcome
@@ -83,4 +89,26 @@ func wouldAct(c *Conn, sql string, args []Value) (bool, error) {
 		err = c.runAll("PRAGMA defer_foreign_keys = ON")
 	}
 	return outcome == errActs, cmp.Or(c.fault, err)
+}
+
+// failsEitherWay reports whether a statement gets as far, and no further, with foreign keys on and off. It undoes both tries.
+func failsEitherWay(c *Conn, sql string, args []Value) bool {
+	var tries [2]struct {
+		failure    error
+		rows       int64
+		references schema.References
+	}
+	for i := range tries {
+		try, before, alone := &tries[i], c.c.total_changes, c.Autocommit()
+		if c.atomically(func() (err error) {
+			try.failure = execWithKeys(c, sql, args, i == 0)
+			try.rows = int64(c.c.total_changes - before)
+			try.references, err = c.Schema().References(sql)
+			return cmp.Or(err, errRehearsed)
+		}) != errRehearsed || try.failure == nil || c.Autocommit() != alone {
+			return false
+		}
+	}
+	on, off := tries[0], tries[1]
+	return on.failure.Error() == off.failure.Error() && on.rows == off.rows && maps.Equal(on.references, off.references)
 }

@@ -3,6 +3,8 @@ package sqlite
 // #include "bridge.h"
 import "C"
 
+import "cmp"
+
 // The package runs SQL of its own on the way to a tenant's statement. These are the means.
 
 // An option is a flag of sqlite3_db_config. Changing one makes SQLite compile statements again.
@@ -53,6 +55,14 @@ func runPrivileged(c *Conn, sql string, row func(*Stmt), runs ...[]Value) error 
 		}
 	}
 	return nil
+}
+
+// ReadAside runs a query of Flotilla's own between a session's statements, or ahead of one that is compiled. It leaves
+// the session's access, clock and counters as they were.
+func ReadAside(c *Conn, sql string, args []Value, row func(*Stmt)) error {
+	defer c.pauseClock()()
+	err := runPrivileged(c, sql, row, args)
+	return cmp.Or(c.fault, err)
 }
 
 // runAll runs privileged statements until one fails.

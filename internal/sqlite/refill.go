@@ -40,8 +40,8 @@ type refillGuard struct {
 
 // Elsewhere knows of a client's earlier calls.
 type Elsewhere interface {
-	// StrayWord returns KeysMissed or KeysOff if the client has left one standing, and otherwise NoWord. It must not
-	// use the connection.
+	// StrayWord returns KeysMissed or KeysOff if the client has left one standing, and otherwise NoWord. It may use
+	// the connection only for [ReadAside].
 	StrayWord() (KeysWord, error)
 }
 

@@ -10,6 +10,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A former archive that the nodes cannot write to misses later revocations](closed-former-bucket-warns-on-every-revocation.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
 - [A crash loses the last seconds of usage](crash-loses-usage.md)
+- [A cursor of many steps is refused long before its 8 GiB](cursor-of-many-steps-ends-at-32-mib.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
@@ -100,6 +101,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Staging used up a key's lifetime](key-expires-while-its-write-stages.md)
 - [A killed node that then lost its disk left usage unmarked](killed-node-passes-for-stopped-in-usage.md)
 - [Later writes joined a transaction that their client had left](knex-writes-after-a-failed-commit-are-lost.md)
+- [After a large commit, its call was told of corruption, or cascaded despite a refused `OFF`](large-commit-misleads-the-reader-of-keys.md)
 - [A large write waited for a bucket that its node had never reached](large-write-waits-for-the-bucket.md)
 - [A fork that was held up made a database under a name that had been deleted meanwhile](late-fork-revives-a-deleted-name.md)
 - [A file system that told of a lack of space only at the sync ended the node](late-lack-of-space-ends-the-node.md)
@@ -135,6 +137,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [One restore was made twice](one-restore-is-made-twice.md)
 - [One token could take all of a node's connections](one-token-takes-all-connections.md)
 - [One write under a fast clock spoiled restores by time](one-write-under-a-fast-clock-spoils-restores-by-time.md)
+- [`OR FAIL` acted as `OR ABORT` after a refused `OFF`](or-fail-loses-its-rows-after-a-missed-pragma.md)
 - [Removing a healthy node marked usage as incomplete](orderly-removal-marks-usage-incomplete.md)
 - [A result could pass its limit, and its key's record was then called damaged](oversized-result-is-called-damaged.md)
 - [A panic in the scheduler or the router hung a node whose log was not read](panic-hangs-behind-a-stalled-reader.md)

@@ -25,7 +25,8 @@ type File struct {
 	commits uint64
 }
 
-func (f *File) hasCommit() bool { return f.draft != nil && (f.committed || f.Commits() != f.commits) }
+// HasCommit reports whether the draft has some of a commit. The head may have the start of it, and must not be read.
+func (f *File) HasCommit() bool { return f.draft != nil && (f.committed || f.Commits() != f.commits) }
 
 // Begin comes before a call. Only a call may write to a draft, since nobody would look for another's commit. That
 // also spares a connection that is being closed its rollback.
@@ -34,12 +35,12 @@ func (f *File) Begin() { f.inCall = true }
 // End follows it, and reports whether it has committed to a draft, which must then be taken.
 func (f *File) End() bool {
 	f.inCall = false
-	return f.hasCommit()
+	return f.HasCommit()
 }
 
 // RolledBack is for when no transaction is open. It drops a draft that has nothing but one that was.
 func (f *File) RolledBack() {
-	if f.draft != nil && !f.hasCommit() {
+	if f.draft != nil && !f.HasCommit() {
 		f.Close()
 		f.spilled = true
 	}
