@@ -9,13 +9,18 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/flotilla-db/flotilla/internal/offheap"
 )
+
+// reach is how much of Go's heap lies in huge pages.
+const hugePage, reach = 2 << 20, 1536 << 20
 
 // tuneProcess asks the kernel for what suits a node (journal/decisions/speed.md). None of it matters to
 // correctness, so whatever fails is done without.
 func tuneProcess() {
 	restartTuned()
-	adviseHugeHeap()
+	go splitHollowPages(adviseHugeHeap())
 }
 
 // restartTuned makes the settings that have to precede the first thread and the first malloc, and
@@ -51,11 +56,32 @@ func restartTuned() {
 // Go has no switch for this. But it keeps the addresses of an allocation that has been freed, and
 // the kernel keeps the advice. A builder's memory is not cleared. That of make is, all of it, if
 // the heap has used any of its pages before.
-func adviseHugeHeap() {
-	const reach = 1536 << 20
+func adviseHugeHeap() (start uintptr) {
 	var b strings.Builder
 	b.Grow(reach)
 	b.WriteByte(0) // an empty string need not point into it
 	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(b.String()), reach), unix.MADV_HUGEPAGE)
+	start = uintptr(unsafe.Pointer(unsafe.StringData(b.String())))
 	debug.FreeOSMemory()
+	return start
+}
+
+// splitHollowPages goes round both heaps for ever, since Go and malloc give memory back in small pieces.
+func splitHollowPages(heap uintptr) {
+	const step, pause = 128 << 20, time.Second
+	for first := programBreak(); ; {
+		for _, span := range [][2]uintptr{{heap, heap + reach}, {first, programBreak()}} {
+			// Each piece ends where a huge page does, or that one would be split although it is whole.
+			for from := span[0] &^ (hugePage - 1); from < span[1]; from += step {
+				time.Sleep(pause)
+				offheap.SplitHollow(from, min(from+step, span[1]&^(hugePage-1)))
+			}
+		}
+	}
+}
+
+// programBreak returns the end of malloc's heap.
+func programBreak() uintptr {
+	end, _ := unix.RawSyscallNoError(unix.SYS_BRK, 0, 0, 0)
+	return end
 }

@@ -3,3 +3,6 @@
 package offheap
 
 func adviseHuge([]byte, bool) {}
+
+// SplitHollow has nothing to do without huge pages.
+func SplitHollow(from, to uintptr) {}

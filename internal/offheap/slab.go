@@ -172,4 +172,6 @@ func (s *slab) trim() {
 			_ = unix.Madvise(s.memory()[from:to], unix.MADV_DONTNEED) // as in unmap
 		}
 	}
+	start := uintptr(unsafe.Pointer(s))
+	SplitHollow(start, start+slabSize)
 }
