@@ -27,6 +27,9 @@ const (
 	callsPerTurn = 16 // roughly
 	// When databases wait this long for a turn, one that is open may add only its first.
 	maxLag = time.Second
+	// Calls wait in the rounds too, where no lag shows it. A node that is swamped there shares so many
+	// unanswered calls for each worker among its databases, and leaves each at least one.
+	swampedCalls = 512
 )
 
 // admit returns the tenant that will take the call, or else the refusal.
@@ -53,6 +56,7 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
 		return nil, notApplied(databaseOverloaded)
 	case m.overloaded(now) && t.expectedDelay(lag) > shedDelay,
+		m.beyondShare(calls) && c.Stage == First && !c.System,
 		m.disk.refuses(t.diskCost, now, len(t.inbox)+t.backlog),
 		size > fairShareBytes && m.callBytes.Load() > maxNodeBytes:
 		return nil, m.shed()
@@ -63,6 +67,12 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 func (m *Manager) overloaded(now time.Duration) bool {
 	lateFor := now - m.caughtUp
 	return lateFor > burstTime && now >= m.settlingUntil || lateFor > burstTime+warmUpTime
+}
+
+// beyondShare reports whether the node is swamped, and a database with so many unanswered calls has its share.
+func (m *Manager) beyondShare(calls int64) bool {
+	most := int64(swampedCalls * m.options.Workers)
+	return m.calls.Load() >= most && calls >= max(most/int64(len(m.tenants)), 1) && m.host.Swamped()
 }
 
 func (m *Manager) noteLeadership(now time.Duration) {

@@ -137,6 +137,7 @@ func (h *fakeHost) Resume()            { h.rounds(); h.Kick() }
 func (h *fakeHost) Interactive() bool  { return false }
 func (h *fakeHost) Hurry()             {}
 func (h *fakeHost) LoopShare() float64 { return 0 }
+func (h *fakeHost) Swamped() bool      { return false }
 
 // set changes the host's behaviour. Once it has frozen the rounds, none is under way.
 func (h *fakeHost) set(change func()) {

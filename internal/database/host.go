@@ -18,6 +18,7 @@ type engine interface {
 	Interactive() bool
 	Resume()
 	LoopShare() float64
+	Swamped() bool
 }
 
 // leadership is what it needs of multiraft.Proposer.

@@ -168,7 +168,8 @@ type Manager struct {
 	reminder   *time.Timer // asks for a round while calls coalesce, or workers run beside the rounds
 	goroutines sync.WaitGroup
 	closing    chan struct{}
-	callBytes  counter // bodies of unanswered calls
+	calls      counter // unanswered ones
+	callBytes  counter // their bodies
 	readers    counter // open ones
 	between    counter // see keepBetween
 	written    written
@@ -235,6 +236,7 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 		return
 	}
 	t.calls.Add(1)
+	m.calls.Add(1)
 	t.callBytes.Add(int64(len(c.Body)))
 	m.callBytes.Add(int64(len(c.Body)))
 	j := &job{Call: c, done: done, arrived: now}

@@ -190,6 +190,7 @@ func (t *tenant) answer(j *job, r Reply) {
 	t.m.callBytes.Add(-int64(len(j.Body)))
 	t.callBytes.Add(-int64(len(j.Body)))
 	t.calls.Add(-1)
+	t.m.calls.Add(-1)
 	r.Position = j.position
 	t.panics(func() { j.done(r) })
 }

@@ -91,6 +91,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Status said "Healthy" before a move out of a zone was over](healthy-before-a-move-out-of-a-zone-is-over.md)
 - [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
 - [An upload failed for good above 78 GiB, or if the store was slow to complete it](huge-or-slow-upload-fails-for-good.md)
+- [Memory that a node had given back still took the place of its page cache](hollow-huge-pages-take-the-page-cache.md)
 - [The import of a folder left out dumps and holds](import-of-a-folder-leaves-out-its-dumps.md)
 - [A database that 0.1.0 imported before any migration got them all](import-of-the-last-release-gets-every-migration.md)
 - [An import started a migration after its withdrawal](import-starts-a-migration-after-its-withdrawal.md)
@@ -111,6 +112,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A leader that alone cannot reach the bucket has no second holder](leader-cut-off-from-the-bucket-has-no-second-holder.md)
 - [The ledger example posted another amount than it was given](ledger-example-changes-an-amount.md)
 - [Databases that had been left alone got a migration without a trial](left-alone-fleet-gets-no-trial.md)
+- [With thousands of busy databases, an overloaded node refused almost nothing](long-rounds-hide-an-overload.md)
 - [Seven faults in the first fixes to migrations and dumps](legacy-rename-commits-orphans.md)
 - [While names changed cells, a list left a part of the directory out](list-calls-a-splitting-cell-down.md)
 - [Nodes that were named as lost went on acknowledging writes](lost-nodes-acknowledge-writes-after-a-rescue.md)
