@@ -39,6 +39,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since 0.1.0**
 
+- [One connection too many had a full node close all its busy ones](a-full-node-closes-all-busy-connections.md)
 - [The audit log lost lines, and left out what was done](audit-line-omits-what-was-done.md)
 - [A bookmark, or a fork by time, lacked an acknowledged write](bookmark-of-a-deposed-leader-is-stale.md)
 - [A broken answer without a length passed for a damaged object](broken-answer-passes-for-a-short-object.md)

@@ -39,7 +39,16 @@ func (t *tenure) serve(owner string) {
 // awaitClient reports whether the connection should be closed after its response.
 func (st *standing) awaitClient(now time.Time) (givesWay bool) {
 	st.clientsTurn.Store(sinceStart(now))
-	return sinceStart(now) < st.all.hogUntil.Load() && slices.Contains(*st.all.hogs.Load(), st.owner.Load())
+	return sinceStart(now) < st.all.hogUntil.Load() && slices.Contains(*st.all.hogs.Load(), st.owner.Load()) &&
+		st.all.lacksRoom()
+}
+
+// lacksRoom reports whether less than one share has been freed. Where a few owners have all the connections,
+// closing more would only have all their clients shake hands again at once.
+func (s *strangers) lacksRoom() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.open) > s.roomyAt
 }
 
 // evictHog frees the connections that their owners must give up at once, up to half of each one's. s.mu is held.
@@ -52,7 +61,9 @@ func (s *strangers) evictHog() {
 	for st := range s.open {
 		held[st.owner.Load()]++
 	}
-	maps.DeleteFunc(held, func(owner uint64, n int) bool { return owner == 0 || n <= max(len(s.open)/shares, 1) })
+	share := max(len(s.open)/shares, 1)
+	s.roomyAt = len(s.open) - share
+	maps.DeleteFunc(held, func(owner uint64, n int) bool { return owner == 0 || n <= share })
 	s.hogs.Store(new(slices.Collect(maps.Keys(held))))
 	s.hogUntil.Store(now + int64(stallGrace))
 	for st := range s.open {

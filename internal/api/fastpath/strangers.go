@@ -49,7 +49,8 @@ type strangers struct {
 	// These are for shares.go.
 	open     map[*standing]bool       // all connections, strangers or not
 	hogs     atomic.Pointer[[]uint64] // the owners that give way,
-	hogUntil atomic.Int64             // and for how long
+	hogUntil atomic.Int64             // for how long,
+	roomyAt  int                      // and down to how many connections in all; guarded by mu
 }
 
 // standing is a connection's place among the strangers, or that it has none.
