@@ -23,7 +23,12 @@ func newBackupCommand() *cobra.Command {
 	return cmd
 }
 
+func discardFlag(cmd *cobra.Command, discard *bool) {
+	cmd.Flags().BoolVar(discard, "discard-unsaved", false, "give up the history that the present archive's store has not taken")
+}
+
 func backupStart(r *remote) *cobra.Command {
+	var discard bool
 	var keep time.Duration
 	cmd := &cobra.Command{
 		Use:   "start URL",
@@ -37,7 +42,7 @@ Each node takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
 		Example: "  flotilla backup start 's3://books/prod?endpoint=https://s3.example.com' --keep 30d",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
-			s, err := r.StartBackup(ctx, args[0], keep)
+			s, err := r.StartBackup(ctx, args[0], keep, discard)
 			if err != nil {
 				return err
 			}
@@ -45,24 +50,28 @@ Each node takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
 		}),
 	}
 	cmd.Flags().DurationVar(&keep, "keep", 0, "how long history must be kept, at first 30d")
+	discardFlag(cmd, &discard)
 	return cmd
 }
 
 func backupStop(r *remote) *cobra.Command {
-	return &cobra.Command{
+	var discard bool
+	cmd := &cobra.Command{
 		Use:     "stop",
 		Short:   "Turn the backup off, and leave what is saved",
 		Long:    "Turns the backup off. Its archive stays in the bucket, and a later start begins another.",
 		Example: "  flotilla backup stop",
 		Args:    cobra.NoArgs,
 		RunE: r.run(func(ctx context.Context, _ []string) error {
-			s, err := r.StopBackup(ctx)
+			s, err := r.StopBackup(ctx, discard)
 			if err != nil {
 				return err
 			}
-			return r.report(s, "Backup is off. Nothing was deleted.")
+			return r.report(s, "Backup is off. Nothing was deleted from its archive.")
 		}),
 	}
+	discardFlag(cmd, &discard)
+	return cmd
 }
 
 func backupStatus(r *remote) *cobra.Command {

@@ -20,12 +20,12 @@ func startDevBackup(ctx context.Context, c *client.Client, bucket, dir string, w
 	switch {
 	case err != nil:
 	case bucket == "off":
-		s, err = c.StopBackup(ctx)
+		s, err = c.StopBackup(ctx, true)
 	case bucket != ownBucket:
-		s, err = c.StartBackup(ctx, bucket, 0)
+		s, err = c.StartBackup(ctx, bucket, 0, true)
 	case s.URL == "":
 		if bucket, err = store.DirectoryURL(filepath.Join(dir, "backup")); err == nil {
-			s, err = c.StartBackup(ctx, bucket, 0)
+			s, err = c.StartBackup(ctx, bucket, 0, true)
 		}
 	}
 	if s.URL != "" {

@@ -154,14 +154,14 @@ func (b backups) start(r *http.Request) (int, any, error) {
 	if q.Keep != "" && (err != nil || keep <= 0) {
 		return 0, nil, fmt.Errorf("%w keep: %q is not a duration such as 30d", cluster.ErrInvalid, q.Keep)
 	}
-	if err := b.Start(r.Context(), q.URL, keep); err != nil {
+	if err := b.Start(r.Context(), q.URL, keep, asks(r, "discard_unsaved")); err != nil {
 		return 0, nil, err
 	}
 	return b.status(r)
 }
 
 func (b backups) stop(r *http.Request) (int, any, error) {
-	if err := b.Stop(r.Context()); err != nil {
+	if err := b.Stop(r.Context(), asks(r, "discard_unsaved")); err != nil {
 		return 0, nil, err
 	}
 	return b.status(r)

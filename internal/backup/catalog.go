@@ -35,8 +35,8 @@ type List struct {
 
 	// Time is when it was saved, in Unix microseconds.
 	Time int64 `json:"-"`
-	// MayBeOld says that a later one is stamped before the time that was asked for too, but by a clock that is in doubt.
-	MayBeOld bool `json:"-"`
+	// Doubted is a later one, if that is stamped before the time that was asked for too, but by a clock that is in doubt.
+	Doubted *List `json:"-"`
 }
 
 // Listed is a database that the directory has.
@@ -99,7 +99,13 @@ func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ err
 			sure--
 		}
 		last := docs[sure]
-		l := &List{Time: last.To.Time, MayBeOld: sure < len(docs)-1}
+		l := &List{Time: last.To.Time}
+		if sure < len(docs)-1 {
+			l.Doubted = new(List)
+			if err := a.Read(ctx, docs[len(docs)-1], l.Doubted); err != nil && !errors.Is(err, ErrDamaged) {
+				return nil, err
+			}
+		}
 		if err := a.Read(ctx, last, l); errors.Is(err, ErrDamaged) {
 			if damage = err; !a.listsShard(ctx, h) {
 				rootLost = max(rootLost, l.Time)

@@ -29,7 +29,7 @@ func TestAListWithASlowStampIsNotTakenForAnEarlierTime(t *testing.T) {
 			must(t, os.Chtimes(filepath.Join(a.location.Directory(), o.Key), time.Time{}, time.Unix(l.stored, 0)))
 		}
 		lists, err := a.Lists(t.Context(), time.Unix(asked, 0))
-		if must(t, err); lists[0].MayBeOld != c.doubted || (lists[0].Time == c.lists[0].stamped*second) != c.doubted {
+		if must(t, err); (lists[0].Doubted != nil) != c.doubted || (lists[0].Time == c.lists[0].stamped*second) != c.doubted {
 			t.Errorf("%s: it takes %+v", name, lists[0])
 		}
 	}

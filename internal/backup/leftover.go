@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -108,7 +107,7 @@ func (s *Spool) EarlierRuns() map[string]uint64 {
 	return last
 }
 
-// SendLeftovers uploads what is sound and not erased of those that the archive lacks, and drops them all. It may be repeated.
+// SendLeftovers uploads what is sound of those that the archive lacks, and drops them all. It may be repeated.
 func (s *Spool) SendLeftovers(ctx context.Context) error {
 	packs, err := s.leftovers()
 	if err != nil {
@@ -117,10 +116,6 @@ func (s *Spool) SendLeftovers(ctx context.Context) error {
 	listed, err := s.archive.ListPacks(ctx, s.node)
 	if err == nil {
 		err = s.DropUnfinishedPacks(ctx, s.node)
-	}
-	var erased map[uint64]bool
-	if err == nil && len(packs) > 0 {
-		erased, err = s.archive.Erased(ctx)
 	}
 	if err != nil {
 		return err
@@ -133,7 +128,6 @@ func (s *Spool) SendLeftovers(ctx context.Context) error {
 	for _, p := range packs {
 		if p.Seq > sent[p.Run] {
 			if p.sections, err = local.readFooter(ctx, p.Key(), p.Size); err == nil {
-				p.sections = slices.DeleteFunc(p.sections, func(s section) bool { return erased[s.Group] }) // as if they had rotted
 				err, sent[p.Run] = s.uploadAfter(ctx, p, sent[p.Run]), p.Seq
 			} else if errors.Is(err, ErrDamaged) {
 				err = nil

@@ -18,6 +18,9 @@ import (
 // regroupsAtOnce bounds the logs that are being uploaded, each of which may take a part's memory.
 const regroupsAtOnce = 4
 
+// lateAfter is the age of a pack whose node an erasure may have taken for dead, and so not waited for.
+const lateAfter = 2 * time.Second
+
 // A Spool keeps a node's packs on its disk, from when they are made until they are regrouped. Only those that have
 // to wait are synced: a crash may leave holes in chains, which leaders mend. Nothing leaves it unless it is
 // authentic, and a section is given up only when the archive has no sound copy of it either.
@@ -60,12 +63,21 @@ func (s *Spool) Sync(p *Pack) error {
 	return cmp.Or(f.Sync(), f.Close(), s.FS.SyncDir("."))
 }
 
-// Upload sends a pack to the archive, and returns it as it is there: without the sections that have rotted. It is
-// sent even if none is left, since a hole in the numbers would look like a loss in the store.
+// Upload sends a pack to the archive, and returns it as it is there: without the sections that have rotted, or were
+// erased while it waited. It is sent even if none is left, since a hole in the numbers would look like a loss in the store.
 func (s *Spool) Upload(ctx context.Context, p *Pack) (*Pack, error) {
-	err := s.uploadWhole(ctx, p)
-	if errors.Is(err, ErrDamaged) {
-		p, err = s.uploadSound(ctx, p)
+	var erased map[uint64]bool
+	var err error
+	if !s.archive.WrotePack(p) || time.Since(time.UnixMicro(p.Time)) > lateAfter {
+		if erased, err = s.archive.Erased(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if !p.Holds(erased) {
+		err = s.uploadWhole(ctx, p)
+	}
+	if p.Holds(erased) || errors.Is(err, ErrDamaged) {
+		p, err = s.uploadSound(ctx, p, erased)
 	}
 	if err != nil {
 		return nil, err
@@ -87,10 +99,13 @@ func (s *Spool) uploadWhole(ctx context.Context, p *Pack) error {
 	return err
 }
 
-func (s *Spool) uploadSound(ctx context.Context, p *Pack) (_ *Pack, err error) {
+func (s *Spool) uploadSound(ctx context.Context, p *Pack, erased map[uint64]bool) (_ *Pack, err error) {
 	var sound []part
 	sent := &Pack{Node: p.Node, Run: p.Run, Seq: p.Seq, Time: p.Time}
 	for _, section := range p.sections {
+		if erased[section.Group] {
+			continue
+		}
 		found := part{section: section, pack: p}
 		switch err := s.find(ctx, &found); {
 		case errors.Is(err, ErrDamaged):

@@ -20,18 +20,26 @@ func (c *Client) BackupStatus(ctx context.Context) (s restore.Status, err error)
 }
 
 // StartBackup starts or changes the backup. A keep of zero leaves that as it is.
-func (c *Client) StartBackup(ctx context.Context, url string, keep time.Duration) (s restore.Status, err error) {
+func (c *Client) StartBackup(ctx context.Context, url string, keep time.Duration, discardUnsaved bool) (s restore.Status, err error) {
 	in := map[string]string{"url": url}
 	if keep != 0 {
 		in["keep"] = keep.String()
 	}
-	err = c.promptly(ctx, exchange{method: http.MethodPut, path: backupPath, lengthy: true}, in, &s)
+	err = c.promptly(ctx, exchange{method: http.MethodPut, path: leaving(discardUnsaved), lengthy: true}, in, &s)
 	return s, err
 }
 
+// leaving returns the path of a request that may leave an archive.
+func leaving(discardUnsaved bool) string {
+	if discardUnsaved {
+		return backupPath + "?discard_unsaved=1"
+	}
+	return backupPath
+}
+
 // StopBackup turns the backup off.
-func (c *Client) StopBackup(ctx context.Context) (s restore.Status, err error) {
-	err = c.promptly(ctx, exchange{method: http.MethodDelete, path: backupPath}, nil, &s)
+func (c *Client) StopBackup(ctx context.Context, discardUnsaved bool) (s restore.Status, err error) {
+	err = c.promptly(ctx, exchange{method: http.MethodDelete, path: leaving(discardUnsaved), lengthy: true}, nil, &s)
 	return s, err
 }
 

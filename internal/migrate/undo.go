@@ -20,7 +20,7 @@ const (
 	writeBookmark = `REPLACE INTO libsql_flotilla_before VALUES (?, ?)`
 	readBookmark  = `SELECT bookmark FROM libsql_flotilla_before WHERE migration = ?`
 	// Those that a restore has run in its file all have the bookmark of the state that the first one found.
-	readSharers = `SELECT migration FROM libsql_flotilla_before WHERE migration < ?1
+	readSharers = `SELECT migration FROM libsql_flotilla_before WHERE migration != ?1
 		AND bookmark = (SELECT bookmark FROM libsql_flotilla_before WHERE migration = ?1)`
 )
 
@@ -80,7 +80,7 @@ func (m *Migrator) Before(ctx context.Context, database, migration string) (stri
 		c, err := m.readingNow(ctx, database)
 		if err != nil {
 			return "", err
-		} else if earlier := row[0].Text(); c.holds(database) || c.index(earlier) < 0 {
+		} else if earlier := row[0].Text(); Compare(earlier, migration) < 0 && (c.holds(database) || c.index(earlier) < 0) {
 			return "", fmt.Errorf("%w: a restore gave %q %s and %s in one step, and it would not get the first again; "+
 				"to take both back, give --before-migration %[3]s", cluster.ErrRefused, database, earlier, migration)
 		}

@@ -8,9 +8,11 @@ Status: fixed
 
 **Cause.** A node removed the spools of all archives but the present one.
 
-**Fix.** It keeps such a spool, through restarts, and sends it when that store works again. It gives it up if the archive is gone or was left in conflict, or after 30 days.
-A refusal would have kept the operator from moving to a bucket that works.
+**Fix.** Both commands first have the spools sent, and are refused if changes may still wait, unless given `--discard-unsaved`. An archive that is gone or in conflict is left as before.
+
+The first fix kept such a spool, and sent it once the store worked. Its tester showed that a clone, which had been kept from the bucket until its backup was off, then wrote into its original's archive.
+It also sent neither the lists nor the followers' copies. It was undone.
 
 **Test.** `TestAStopDuringAnOutageGivesUpNoHistory` in `test/backup`.
 
-**Cost.** The spool keeps its room on the disk meanwhile.
+**Cost.** A move away from a store that is down needs the flag.

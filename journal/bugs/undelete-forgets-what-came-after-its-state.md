@@ -12,7 +12,7 @@ Status: fixed
 
 **Cause.** It took everything from the life and the state that it went back to. And a receipt counted only through rescues.
 
-**Fix.** Settings and keys come from the last life that continues that one, and a receipt counts through undeletes too.
+**Fix.** Settings and keys come from the last life that continues that one, and a receipt counts through undeletes too. One to an earlier state drops its receipt: at first it did not, and `--undo` then undid a restore of long ago.
 
 **Test.** `TestAnUndeleteToAnEarlierLifeHasTheLastSettings`, `TestKeysStaySpentAfterAnUndeleteToAnEarlierState` and `TestARestoreCanBeUndoneAfterAnUndelete` in `test/backup`.
 

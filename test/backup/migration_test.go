@@ -4,7 +4,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -81,11 +83,32 @@ func TestTheUndoOfAMigrationThatARestoreRanTakesBackNoOther(t *testing.T) {
 	s := newSite(t, 1)
 	s.create("acme")
 	s.start()
-	before, dir := s.bookmark("acme"), s.migration("002_good", insert)
-	s.must(os.WriteFile(filepath.Join(dir, "003_bad.sql"), []byte(insert), 0o600))
+	before, dir := s.bookmark("acme"), s.migration("9_good", insert)
+	s.must(os.WriteFile(filepath.Join(dir, "10_bad.sql"), []byte(insert), 0o600))
 	s.want(0, "", "migrate", dir)
 	s.want(0, "Restored", "db restore acme --migrate --at", before)
 	s.want(0, "", "migrate --hold acme")
-	s.want(1, "--before-migration 002_good", "db restore acme --before-migration 003_bad")
+	s.want(1, "--before-migration 9_good", "db restore acme --before-migration 10_bad")
 	s.wantRows("acme", 2)
+}
+
+func TestARecoveryFromAMirrorKeepsAHold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	mirrored := storetest.Files(t, s.bucket.Dir, "/lists/")
+	s.want(0, "", "migrate --hold acme")
+	s.awaitSaved()
+	at := now()
+	s = s.destroy()
+	for _, path := range storetest.Files(t, s.bucket.Dir, "/lists/") {
+		if !slices.Contains(mirrored, path) {
+			s.must(os.Chtimes(path, time.Time{}, time.Now().Add(time.Hour)))
+		}
+	}
+	s.want(3, "disagree", "backup recover --at "+at, "--from", s.bucket.URL)
+	var hold struct{ Held bool }
+	if s.must(s.node().Admin(http.MethodGet, "/v1/databases/acme/hold", nil, &hold)); !hold.Held {
+		t.Error("the hold is gone")
+	}
 }

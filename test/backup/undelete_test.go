@@ -9,7 +9,7 @@ import (
 func TestAnUndeleteToAnEarlierLifeHasTheLastSettings(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
-	s.create("acme")
+	s.must(s.node().Create("acme", nil))
 	s.start()
 	first := s.bookmark("acme")
 	s.must(s.node().Delete("acme"))
@@ -48,4 +48,10 @@ func TestARestoreCanBeUndoneAfterAnUndelete(t *testing.T) {
 	s.want(0, "Undeleted", "db undelete acme")
 	s.want(0, "Restored", "db restore acme --undo")
 	s.wantRows("acme", 1)
+
+	undone := s.bookmark("acme")
+	s.exec("acme", insert)
+	s.must(s.node().Delete("acme"))
+	s.want(0, "Undeleted", "db restore acme --at", undone)
+	s.want(1, "nothing to undo", "db restore acme --undo --again")
 }

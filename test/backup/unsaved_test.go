@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -148,13 +147,15 @@ func TestAStopDuringAnOutageGivesUpNoHistory(t *testing.T) {
 	s.exec("acme", insert)
 	at := now()
 	s.exec("acme", "DELETE FROM t")
-	s.want(0, "", "backup stop")
-	s.restart(harness.Stop)
+	other := storetest.Start(t)
+	s.want(1, "--discard-unsaved", "backup stop")
+	s.want(1, "--discard-unsaved", "backup start", other.URL)
 	s.bucket.Set(storetest.None)
-	s.Eventually("the former archive has the row", func() error {
-		if rows, refusal := s.export("acme", "--at", at); rows != 1 {
-			return fmt.Errorf("it has %d: %s", rows, refusal)
-		}
-		return nil
-	})
+	s.awaitSaved()
+	s.want(0, "Saving to", "backup start", other.URL)
+	s.wantExport("acme", 1, "--at", at)
+
+	other.Set(storetest.Cut)
+	s.exec("acme", insert)
+	s.want(0, "Backup is off", "backup stop --discard-unsaved")
 }

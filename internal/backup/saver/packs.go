@@ -149,7 +149,7 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 			continue
 		}
 		if sent.Sections() < q.Sections() {
-			s.o.Log.Warn("a file in the backup's spool is lost or damaged, so its changes are saved from the log", "pack", q.Key())
+			s.o.Log.Warn("a file in the backup's spool is damaged or has an erased database; what is still needed is saved from the log", "pack", q.Key())
 		}
 		s.update(func() {
 			s.queue, s.uploaded = slices.Delete(s.queue, 0, 1), append(s.uploaded, sent)

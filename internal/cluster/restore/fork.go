@@ -164,7 +164,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 			return err
 		}
 		if source == c.Name && !at.Latest() {
-			if err := f.spendKeysOf(ctx, b, a, last.Database, since); err != nil {
+			if err := cmp.Or(f.dropReceipt(), f.spendKeysOf(ctx, b, a, last.Database, since)); err != nil {
 				return err
 			}
 		}

@@ -156,3 +156,10 @@ func (f *scratch) spendKeysOf(ctx context.Context, b *Backup, a *reader, db back
 		})
 	})
 }
+
+// dropReceipt is for an earlier state that is undeleted. The restore that it tells of is not the last.
+func (f *scratch) dropReceipt() error {
+	return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
+		return file.Query("DROP TABLE IF EXISTS "+receiptTable, nil, nil)
+	})
+}

@@ -180,9 +180,6 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	if err := r.Amend(ctx, r.recordMoment); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(lists, func(l *backup.List) bool { return l.Parts != nil && l.MayBeOld }) {
-		r.note("a clock was wrong, so the migrations and holds may be from before that time; check them with `flotilla migrate`")
-	}
 	latest := lists
 	if !r.at.Latest() {
 		if latest, err = r.from.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
@@ -205,6 +202,13 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 		r.note("the list of migrations and holds is lost; hold and migrate again")
 	} else if err == nil {
 		err = r.o.Migrations.InstallRestrictions(ctx, r.parts[migrationsPart], r.later...)
+	}
+	if i := slices.IndexFunc(lists, func(l *backup.List) bool { return l.Parts != nil }); err == nil && i >= 0 && lists[i].Doubted != nil {
+		r.note("the nodes' clocks and the store's times disagree, so the last migrations before that time may be missing, " +
+			"and later holds are taken too; check both with `flotilla migrate`")
+		if later := lists[i].Doubted.Parts[migrationsPart]; later != nil {
+			err = r.o.Migrations.InstallRestrictions(ctx, later, r.later...)
+		}
 	}
 	return lists, err
 }

@@ -197,10 +197,7 @@ func (b *Backup) Run(ctx context.Context) {
 	})
 	for !b.Served() && b.changed.Wait(ctx, 100*time.Millisecond) {
 	}
-	former := formerSpools{b, work.NewBell()}
-	go former.run(ctx) // nobody waits for it, since a store may hang
 	for ctx.Err() == nil {
-		former.left.Ring()
 		pause := work.Forever
 		if to := b.View().Backup; to.Archive != "" && to.Conflict == "" {
 			err := b.save(ctx, to.Archive)
@@ -211,10 +208,21 @@ func (b *Backup) Run(ctx context.Context) {
 			pause = time.Second
 		} else {
 			b.o.Host.Retain(commit.NoConsumer)
-			b.Upkeep.Note("starting the backup", nil)
+			b.Upkeep.Note("starting the backup", b.dropSpools(""))
 		}
 		b.changed.Wait(ctx, pause)
 	}
+}
+
+// dropSpools removes those of all archives but one.
+func (b *Backup) dropSpools(except string) (err error) {
+	spools, _ := os.ReadDir(filepath.Join(b.o.TempDir, SpoolDir))
+	for _, spool := range spools {
+		if spool.Name() != except {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(b.o.TempDir, SpoolDir, spool.Name())))
+		}
+	}
+	return err
 }
 
 // save runs a saver for as long as the topology names its archive.
@@ -229,15 +237,12 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 	}
 	_, name := location.Split()
 	spool := filepath.Join(b.o.TempDir, SpoolDir, name)
-	if err := os.MkdirAll(spool, 0o700); err != nil {
+	if err := errors.Join(b.dropSpools(name), os.MkdirAll(spool, 0o700)); err != nil {
 		return err
 	}
 	on := backup.SpoolDisk{Guard: b.space.Spool}
 	if on.FS, err = b.o.openSpool(spool); err != nil {
 		return err
-	}
-	if err := disk.WriteFile(on.FS, urlFile, []byte(archive)); err != nil {
-		b.Log.Warn("cannot note the backup's URL, so unsaved changes would be dropped if it is stopped or moved", "error", err)
 	}
 	on.FS, on.Pacer = b.o.Host.DiskBudget().Meter(on.FS), b.o.Host.DiskBudget()
 	s, from := &saving{archive: archive}, &source{Backup: b, archive: archive, conflict: make(chan error, 1)}

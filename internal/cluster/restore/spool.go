@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/saver"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
@@ -65,4 +68,25 @@ func (b *Backup) Vacate(ctx context.Context, node string) error {
 			"when 'flotilla backup status' is ok, or stop it first to give those up", outcome.ErrRefused, node)
 	}
 	return nil
+}
+
+// checkNothingWaits precedes the leaving of an archive, which deletes every node's spool. They cannot be sent later
+// instead: the cluster may be a clone that was kept from its original's store.
+func checkNothingWaits(ctx context.Context, b *Backup) error {
+	if b.View().Backup.Archive == "" {
+		return nil
+	}
+	failed := b.tellAll(ctx, callVacate)
+	s := b.Status(ctx) // which also counts what only followers have kept
+	if s.State == saver.Conflict || failed == nil && !(s.Stalled && s.Lag > savePatience.Seconds()) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	at, _ := store.Parse(s.Archive)
+	if _, err := backup.Open(ctx, at, b.o.Secret); errors.Is(err, backup.ErrKey) { // nothing in it is of any use
+		return nil
+	}
+	return fmt.Errorf("%w: the nodes may hold changes that the store has not taken, and those moments could then never be "+
+		"restored; repeat this when `flotilla backup status` is ok, or add --discard-unsaved", outcome.ErrRefused)
 }

@@ -28,8 +28,8 @@ var errOff = fmt.Errorf("%w: backup is off; `flotilla backup start` turns it on"
 
 // Start has the cluster save to a bucket, once every node that is up has shown that it can. It goes on
 // with the archive that it has there, unless that can no longer be opened or is in conflict. A keep of
-// zero leaves it as it is.
-func (b *Backup) Start(ctx context.Context, url string, keep time.Duration) error {
+// zero leaves it as it is. Discard is as for [Backup.Stop].
+func (b *Backup) Start(ctx context.Context, url string, keep time.Duration, discard bool) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
@@ -51,7 +51,10 @@ func (b *Backup) Start(ctx context.Context, url string, keep time.Duration) erro
 	} else if old.Keep > 0 {
 		next.Keep = old.Keep
 	}
-	if err = b.probeAll(ctx, next.Archive); err == nil {
+	if err = b.probeAll(ctx, next.Archive); err == nil && fresh && !discard {
+		err = checkNothingWaits(ctx, b)
+	}
+	if err == nil {
 		err = b.set(ctx, old, next)
 	}
 	if err == nil && fresh {
@@ -151,15 +154,22 @@ func (b *Backup) probe(ctx context.Context, archive string) (none rpc.None, _ er
 	return none, err
 }
 
-// Stop turns backup off. The archive stays as it is, and a later start begins another.
-func (b *Backup) Stop(ctx context.Context) error {
+// Stop turns backup off. The archive stays as it is, and a later start begins another. It refuses while changes
+// wait for the store, unless it may discard those.
+func (b *Backup) Stop(ctx context.Context, discard bool) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
 	if _, err := b.ReadRoot(ctx); err != nil {
 		return err
 	}
-	return b.set(ctx, b.View().Backup, topology.Backup{})
+	old := b.View().Backup
+	if !discard {
+		if err := checkNothingWaits(ctx, b); err != nil {
+			return err
+		}
+	}
+	return b.set(ctx, old, topology.Backup{})
 }
 
 func (b *Backup) set(ctx context.Context, old, next topology.Backup) error {
