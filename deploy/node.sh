@@ -19,7 +19,8 @@ esac
 finish() {
 	wait $!
 	code=$?
-	[ $code != 74 ] || : >"$failed"
+	# The mark may lie on the disk that has failed. An exit without it would have the node started again.
+	while [ $code = 74 ] && ! touch "$failed"; do sleep 1; done
 	exit $code
 }
 

@@ -417,6 +417,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A node that had been confirmed waited again for a longer log](confirmed-node-waits-again.md)
 - [Waiting transactions keep long names, in no account](connections-keep-long-names.md)
 - [One token's connections kill a node](connections-with-a-token-kill-a-node.md)
+- [A container that could not mark a failed sync started its node again](container-restarts-after-an-unmarked-failed-sync.md)
 - [Two seeds of the control plane's simulation failed through its model](control-plane-model-false-alarms.md)
 - [After a crash of all nodes with clocks behind, a revoked token worked](crash-forgets-the-time.md)
 - [Each crash in a row put a node's time another 10 s ahead](crashes-add-up-to-a-later-time.md)

@@ -158,16 +158,30 @@ func (e *engine) restart(wantCode int, c *container) {
 	}
 }
 
-func TestAContainerStaysDownAfterAFailedSync(t *testing.T) {
+// newScriptedEngine has sh in the binary's place, so `flotilla serve` runs the script named serve.
+func newScriptedEngine(t *testing.T) *engine {
 	e := newEngine(t)
-	// With sh in the binary's place, `flotilla serve` runs the script named serve.
 	binary := filepath.Join(e.bin, "flotilla")
 	must(t, errors.Join(os.Remove(binary), os.Symlink("/bin/sh", binary)))
+	return e
+}
+
+func TestAContainerStaysDownAfterAFailedSync(t *testing.T) {
+	e := newScriptedEngine(t)
 	c := e.create("n1", []string{"flotilla-node"}, nil)
 	for _, step := range []struct{ node, container int }{{1, 1}, {0, 0}, {74, 74}, {0, 74}} {
 		must(t, os.WriteFile(filepath.Join(c.root, "serve"), fmt.Append(nil, "exit ", step.node), 0o600))
 		if e.start(c); c.wait() != step.container {
 			t.Fatalf("%+v: %v", step, c.process.ProcessState)
 		}
+	}
+}
+
+func TestAContainerDoesNotEndBeforeItHasMarkedAFailedSync(t *testing.T) {
+	e := newScriptedEngine(t)
+	c := e.create("n1", []string{"flotilla-node"}, map[string]string{"TMPDIR": "/unwritable"})
+	must(t, os.WriteFile(filepath.Join(c.root, "serve"), []byte(`(sleep 1; mkdir "$TMPDIR") & exit 74`), 0o600))
+	if e.start(c); c.wait() != 74 {
+		t.Error(c.process.ProcessState)
 	}
 }
