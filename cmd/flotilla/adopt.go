@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
-	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/migrate"
@@ -78,15 +76,10 @@ func failedTrial(failures []migrate.Failure) error {
 
 func (m *migrator) record(ctx context.Context, names []string) error {
 	count := 0
-	var amended sync.Map
 	failed, err := fleetJob[bool]{
 		label: "Recording", parallel: 16,
 		work: func(ctx context.Context, name string) (bool, error) {
-			adopted, err := m.Adopt(ctx, migrate.Adoption{Database: name, Applied: m.past})
-			if client.HasStatus(err, http.StatusConflict) && slices.Contains(m.skip, name) {
-				amended.Store(name, true)
-				adopted, err = m.Adopt(ctx, migrate.Adoption{Database: name, Applied: m.past, Amend: true})
-			}
+			adopted, err := m.Adopt(ctx, migrate.Adoption{Database: name, Applied: m.past, Amend: slices.Contains(m.amend, name)})
 			if client.NotFound(err) {
 				return false, nil
 			}
@@ -99,10 +92,6 @@ func (m *migrator) record(ctx context.Context, names []string) error {
 			return nil
 		},
 	}.run(ctx, m.remote, names)
-	m.skip = slices.DeleteFunc(m.skip, func(name string) bool {
-		_, done := amended.Load(name)
-		return done
-	})
 	fmt.Fprintf(m.errs, "Recorded %s as applied in %s with tables and no record.\n",
 		plural(len(m.past), "migration"), plural(count, "database"))
 	if err = cmp.Or(err, someFailed(failed, len(names))); err != nil {

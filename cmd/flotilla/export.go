@@ -141,7 +141,7 @@ func (r *remote) exportHolds(ctx context.Context, set *exports.Set, databases []
 	}
 	var pastUnknown []string
 	for _, d := range databases {
-		if d.PastUnknown {
+		if d.PastUnknown || !l.NotesPasts {
 			pastUnknown = append(pastUnknown, d.Name)
 		}
 	}

@@ -43,7 +43,7 @@ const (
 type migrator struct {
 	*remote
 	dryRun, retry, resume, detach    bool
-	skip, only                       []string
+	skip, only, amend                []string
 	withdraw, hold, release, applied string
 	appliedThrough                   string
 	stallTimeout                     time.Duration
@@ -91,6 +91,9 @@ func newMigrateCommand() *cobra.Command {
 		"give new files only to these `databases`, and pause until --resume")
 	flags.StringVar(&m.appliedThrough, "applied-through", "", "the last `migration`, or none, "+
 		"that the databases with tables and no record of any have had")
+	flags.StringSliceVar(&m.amend, "amend", nil,
+		"let --applied-through correct an earlier one for these `databases`")
+	cmd.MarkFlagsMutuallyExclusive("amend", "dry-run")
 	cmd.MarkFlagsMutuallyExclusive("applied-through", "withdraw", "hold", "release", "applied")
 	cmd.MarkFlagsMutuallyExclusive("only", "resume", "withdraw", "hold", "release", "applied")
 	for _, other := range []string{"retry", "resume", "skip", "detach"} {
@@ -105,6 +108,9 @@ func newMigrateCommand() *cobra.Command {
 		}
 		if flags.Changed("only") && (len(m.only) == 0 || flags.NArg() == 0) {
 			return usageErrorf("--only takes the names of databases, and needs a directory")
+		}
+		if flags.Changed("amend") && !flags.Changed("applied-through") {
+			return usageErrorf("--amend needs --applied-through")
 		}
 		return refuseEmpty(cmd, "applied-through")
 	}

@@ -112,13 +112,14 @@ func runSalvage(ctx context.Context, from []string, to string, choose bool, bar 
 		return salvage.Choose(ctx, inputs, out)
 	}
 	report, err := salvage.Run(ctx, inputs[0].FS, out, salvage.Options{
-		Empty:    sqlite.EmptyDatabase(),
-		Check:    func(path string) error { return checkIntegrity(filepath.Join(to, path)) },
-		Holds:    reader(to, migrate.ReadHolds),
-		Shards:   reader(to, directory.ReadShards),
-		Listing:  reader(to, readListing),
-		Workers:  min(2*runtime.GOMAXPROCS(0), 16), // each spends part of its time in a sync
-		Progress: func(done, total int) { bar.show("Salvaging", done, total) },
+		Empty:      sqlite.EmptyDatabase(),
+		Check:      func(path string) error { return checkIntegrity(filepath.Join(to, path)) },
+		Holds:      reader(to, migrate.ReadHolds),
+		Shards:     reader(to, directory.ReadShards),
+		NotesPasts: reader(to, directory.NotesPasts),
+		Listing:    reader(to, readListing),
+		Workers:    min(2*runtime.GOMAXPROCS(0), 16), // each spends part of its time in a sync
+		Progress:   func(done, total int) { bar.show("Salvaging", done, total) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("salvaging %s: %w", from[0], err)

@@ -35,7 +35,11 @@ const (
 	writeAdopted = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, 'before ' || datetime('now'))`
 	// listAdopted has all rows of release 0.1.0 too, which did not mark those that it adopted.
 	listAdopted = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at GLOB 'before *' OR applied_at = datetime(applied_at)`
-	listRun     = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at NOT GLOB 'before *'`
+	// listUnproven is listAdopted, but takes a bookmark for proof that the first rows were run here.
+	listUnproven = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at GLOB 'before *'
+		OR applied_at = (SELECT datetime(min(applied_at)) FROM libsql_flotilla_migrations)
+		AND name NOT IN (SELECT migration FROM libsql_flotilla_before)`
+	listRun = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at NOT GLOB 'before *'`
 	// doubtTable marks a copy whose database has since been adopted, or is waiting for that.
 	doubtTable = "libsql_flotilla_unknown_past"
 	markDoubt  = "CREATE TABLE IF NOT EXISTS " + doubtTable + " (unused)"
@@ -153,7 +157,7 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, err err
 			return false, systemsql.Harmless(err)
 		} else if !a.Amend {
 			return false, fmt.Errorf("%w: an earlier --applied-through said that it has not had %s, which would therefore run. "+
-				"If that was a mistake, add --skip %s. If not, leave out --applied-through", cluster.ErrRefused, lacking[0].Name, db.Name)
+				"If that was a mistake, add --amend %s. If not, leave out --applied-through", cluster.ErrRefused, lacking[0].Name, db.Name)
 		}
 		steps = recording(lacking, hrana.SQL(takeLock)) // which fails if one has run meanwhile
 	}

@@ -3,6 +3,8 @@ package migrate
 import (
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 const quotedString = `CREATE TABLE t AS SELECT "cash" AS n`
@@ -46,6 +48,21 @@ func TestAHistoryIsAdoptedOnlyIfNewDatabasesCanFollowIt(t *testing.T) {
 		err := l.CheckAdoptable(t.Context(), files, l.Marks(files))
 		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "cash") {
 			t.Errorf("%s: %v", sql, err)
+		}
+	}
+}
+
+func TestOnlyABookmarkShowsThatTheLastReleaseRanAMigration(t *testing.T) {
+	f, ctx := startFleet(t), t.Context()
+	f.create("acme", table)
+	db := must(f.find(ctx, "acme"))
+	must(f.exec(ctx, db, hrana.SQL(createLedger)))
+	for i, step := range []hrana.Statement{
+		hrana.SQL(writeEarlier, "1", "sum"), hrana.SQL(createBookmarks), hrana.SQL(writeBookmark, "1", "mark"),
+	} {
+		must(f.exec(ctx, db, step))
+		if doubted := must(f.mayBeFromElsewhere(ctx, "acme", 0)); doubted != (i < 2) {
+			t.Errorf("after %s, doubted is %v", step.SQL, doubted)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -121,7 +122,9 @@ func (m handlers) serveList(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	statuses, err := m.report(r.Context(), c, c.history)
-	return http.StatusOK, Listing{Migrations: statuses, Withdrawn: c.withdrawn, Held: c.held}, err
+	return http.StatusOK, Listing{
+		Migrations: statuses, Withdrawn: c.withdrawn, Held: c.held, NotesPasts: m.cluster.Allows(format.Third),
+	}, err
 }
 
 func (m handlers) serveWithdraw(r *http.Request) (int, any, error) {

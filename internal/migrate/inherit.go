@@ -46,7 +46,11 @@ func (m *Migrator) mayBeFromElsewhere(ctx context.Context, name string, group ui
 		return true, err
 	}
 	if db.State == directory.Live {
-		if adopted, err := m.firstColumn(ctx, db, listAdopted); err == nil || lacksTable(err) {
+		adopted, err := m.firstColumn(ctx, db, listUnproven)
+		if lacksTable(err) {
+			adopted, err = m.firstColumn(ctx, db, listAdopted)
+		}
+		if err == nil || lacksTable(err) {
 			return len(adopted) > 0, nil
 		}
 	}

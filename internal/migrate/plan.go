@@ -13,6 +13,8 @@ type Listing struct {
 	Migrations []Status `json:"migrations"` // in order, less the withdrawn
 	Withdrawn  []string `json:"withdrawn"`
 	Held       []string `json:"held"` // the names of databases that get no migration
+	// NotesPasts says that the list of databases marks all that another tool may have migrated.
+	NotesPasts bool `json:"notes_pasts,omitempty"`
 	// Carried is for a client to fill in: the migrations that databases have had, whether or not they are listed.
 	Carried []string `json:"-"`
 }

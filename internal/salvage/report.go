@@ -96,6 +96,8 @@ type Copy struct {
 	Holds *Holds `json:"holds,omitempty"`
 	// Shards are the groups of the directory's parts, in a copy of the root database.
 	Shards []uint64 `json:"shards,omitempty"`
+	// NotesPasts is what [Options.NotesPasts] says of such a copy.
+	NotesPasts bool `json:"notes_pasts,omitempty"`
 	// Listing is what a part of the directory says.
 	Listing Listing `json:"listing,omitzero"`
 

@@ -29,6 +29,8 @@ type Options struct {
 	Holds func(path string) ([]string, error)
 	// Shards does the same for the groups of the directory's parts.
 	Shards func(path string) ([]uint64, error)
+	// NotesPasts reads from it whether those note every database whose past is unknown.
+	NotesPasts func(path string) (bool, error)
 	// Listing reads a copy of one of those.
 	Listing func(path string) (Listing, error)
 	// Workers is how many replicas are worked on at once. With zero, no goroutine is started.

@@ -31,6 +31,10 @@ func (s *salvager) readSystem(copies []Copy) {
 				c.Shards, err = s.Shards(c.temp)
 				c.fault(err)
 			}
+			if err == nil && s.NotesPasts != nil {
+				c.NotesPasts, err = s.NotesPasts(c.temp)
+				c.fault(err)
+			}
 		case c.isShard() && s.Listing != nil:
 			var err error
 			c.Listing, err = s.Listing(c.temp)
@@ -65,9 +69,10 @@ func (r *Report) Held(name string) bool {
 
 // markKnownPasts goes by the copies of the directory in some reports.
 func (r *Report) markKnownPasts(from ...Report) {
-	listed, doubted := map[uint64]bool{}, map[uint64]bool{}
+	listed, doubted, noted := map[uint64]bool{}, map[uint64]bool{}, false
 	for _, report := range from {
 		for _, c := range report.Copies {
+			noted = noted || c.NotesPasts
 			for _, group := range c.Listing.Live {
 				listed[group] = true
 			}
@@ -77,7 +82,7 @@ func (r *Report) markKnownPasts(from ...Report) {
 		}
 	}
 	for i, c := range r.Copies {
-		r.Copies[i].PastKnown = listed[c.Group] && !doubted[c.Group]
+		r.Copies[i].PastKnown = noted && listed[c.Group] && !doubted[c.Group]
 	}
 }
 

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Any record made the flag pass over a database. `--skip` gave one a record, which ended the doubt about its past.
 
-**Fix.** The flag is refused if a database was said to have had fewer files, and has run none since. With `--skip` for that database it amends the record. `--skip` alone is refused for one that is left alone.
+**Fix.** The flag is refused if a database was said to have had fewer files, and has run none since. `--amend` corrects the record. A first version took `--skip` for that, and so skipped further files for a command that 0.1.0 documents. `--skip` alone is refused for one that is left alone.
 
 **Test.** `cli.TestAMistakeAboutADatabasesPastRunsNoMigrationTwice`.
 

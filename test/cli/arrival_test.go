@@ -130,8 +130,9 @@ func TestAMistakeAboutADatabasesPastRunsNoMigrationTwice(t *testing.T) {
 	o.want(3, line("migrate", dir), "left alone")
 	o.want(1, line("migrate --skip acme", dir), "--applied-through")
 	o.want(3, line("migrate --applied-through 1", dir), "duplicate column")
-	o.want(3, line("migrate --applied-through 3", dir), "--skip acme")
-	o.want(0, line("migrate --applied-through 3 --skip acme", dir))
+	o.want(3, line("migrate --applied-through 3", dir), "--amend acme")
+	o.want(3, line("migrate --applied-through 3 --skip acme", dir), "--amend acme")
+	o.want(0, line("migrate --applied-through 3 --amend acme", dir))
 	o.want(0, line("migrate --applied-through 1", dir))
 	o.want(0, line("sql acme", "SELECT amount || ' cents' FROM t"), "1234 cents")
 

@@ -28,16 +28,23 @@ func TestWhatTheLastReleaseHasImportedIsLeftAlone(t *testing.T) {
 		cmd.Path = released
 		run(t, cmd)
 	}
+	c.Eventually("all replicas have it", func() error { return n.Verify("acme") })
+	run(t, command(t, n, "db", "export", "--all", set+"-new"))
 	harness.Stop(c.Nodes...)
+	salvage := command(t, n)
+	salvage.Args = []string{salvage.Path, "salvage", n.Dir, set + "-salvaged"}
+	run(t, salvage)
 	startAs("")
 	awaitHealthy(t, c)
 	awaitSuccess(t, c, "cluster", "upgrade")
-	run(t, command(t, n, "db", "import", "again", filepath.Join(set, "acme.db")))
+	for _, by := range []string{"", "-new", "-salvaged"} {
+		run(t, command(t, n, "db", "import", "again"+by, filepath.Join(set+by, "acme.db")))
+	}
 	run(t, command(t, n, "db", "create", "later"))
 	run(t, command(t, n, "sql", "later", "CREATE TABLE entries (amount)"))
 	dir := writeMigrations(t, map[string]string{"1_cents.sql": "UPDATE entries SET amount = amount * 100"})
 	command(t, n, "migrate", dir).Run()
-	for name, gets := range map[string]bool{"acme": false, "again": false, "later": true} {
+	for name, gets := range map[string]bool{"acme": false, "again": false, "again-new": false, "again-salvaged": false, "later": true} {
 		if had := run(t, command(t, n, "migrate", "--applied", name)); (had != "") != gets {
 			t.Errorf("%s has got %q", name, had)
 		}

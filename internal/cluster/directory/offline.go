@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -45,6 +46,23 @@ func ReadListing(shard *sqlite.Conn) (Listing, error) {
 
 // ReadShards returns the groups of the shards that a copy of the root database names.
 func ReadShards(root *sqlite.Conn) (groups []uint64, _ error) {
+	t, err := readTopology(root)
+	if t == nil {
+		return nil, err
+	}
+	for _, s := range t.Shards {
+		groups = append(groups, s.Group)
+	}
+	return groups, err
+}
+
+// NotesPasts reports whether, by a copy of the root database, [Directory.NoteAllPastsUnknown] is done or was never needed.
+func NotesPasts(root *sqlite.Conn) (bool, error) {
+	t, err := readTopology(root)
+	return t != nil && t.Allows(format.Third), err
+}
+
+func readTopology(root *sqlite.Conn) (*topology.Topology, error) {
 	var document []byte
 	err := root.Query(`SELECT document FROM topology`, nil,
 		func(row *sqlite.Stmt) { document = slices.Clone(row.Column(0).Bytes) })
@@ -53,12 +71,5 @@ func ReadShards(root *sqlite.Conn) (groups []uint64, _ error) {
 	} else if err != nil {
 		return nil, err
 	}
-	t, err := topology.Decode(document)
-	if err != nil {
-		return nil, err
-	}
-	for _, s := range t.Shards {
-		groups = append(groups, s.Group)
-	}
-	return groups, nil
+	return topology.Decode(document)
 }

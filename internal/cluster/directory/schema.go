@@ -38,9 +38,10 @@ func (d *Directory) NotePastUnknownOf(ctx context.Context, name string, group ui
 }
 
 // NoteAllPastsUnknown is for each database that has had no migration here, since release 0.1.0 may have imported it.
+// That includes those that are deleted, and could be undeleted.
 func (d *Directory) NoteAllPastsUnknown(ctx context.Context) error {
 	_, err := d.onEach(ctx, func(own string) hrana.Statement {
-		return hrana.SQL(`UPDATE databases SET migrated = ?, noted = noted + 1 WHERE migrated = 0 AND state = 2 AND `+own, PastUnknown)
+		return hrana.SQL(`UPDATE databases SET migrated = ?, noted = noted + 1 WHERE migrated = 0 AND `+own, PastUnknown)
 	})
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -163,11 +164,13 @@ func (s *source) Document(ctx context.Context, db backup.Database) (any, error) 
 		return s.rootList(ctx)
 	}
 	if shard, ok := shardOf(s.View().Topology, db.Group); ok {
+		notesPasts := s.View().Allows(format.Third)
 		entries, err := s.Directory().Locations(ctx, shard)
 		list := &backup.List{From: shard.From, To: shard.To, Rescues: s.View().Rescues}
 		for _, e := range entries {
 			list.Databases = append(list.Databases, backup.Listed{
-				Database: backup.Database{Name: e.Name, Group: e.Group}, Hash: topology.Hash(e.Name), PastUnknown: e.Schema.PastUnknown(),
+				Database: backup.Database{Name: e.Name, Group: e.Group}, Hash: topology.Hash(e.Name),
+				PastUnknown: e.Schema.PastUnknown() || e.Schema.Migrated == 0 && !notesPasts,
 			})
 		}
 		return list, err
