@@ -62,8 +62,8 @@ type FS interface {
 	// Times returns a file's mtime, and its ctime, which also shows a rename, a chown and cp -p. Both are in
 	// nanoseconds, and only hints: the clock may have been set back, and a power loss may undo them.
 	Times(path string) (written, changed int64, err error)
-	// Touch sets both to now.
-	Touch(path string) error
+	// SetWritten sets the mtime.
+	SetWritten(path string, written int64) error
 }
 
 // File is an open file. It is safe for concurrent use.

@@ -42,7 +42,7 @@ type Mem struct {
 	capacity int64
 	used     int64 // the sizes of all files that have a name
 	handles  int
-	clock    int64 // counts the changes of files
+	clock    int64 // moves with each change of a file
 	fault    func(Op, string) error
 }
 
@@ -336,7 +336,7 @@ func (m *Mem) Rename(from, to string) error {
 		source, _ := m.slot(from)
 		delete(source.dir.names, source.name)
 		target.dir.names[target.name] = n
-		m.clock++
+		m.clock += clockStep
 		n.changed = m.clock
 		m.unsynced = append(m.unsynced, nameChange{from: source, to: target, node: n})
 		return nil
@@ -442,18 +442,22 @@ func (m *Mem) Times(name string) (written, changed int64, _ error) {
 	return 0, 0, syscall.ENOENT
 }
 
-// Touch implements FS.
-func (m *Mem) Touch(name string) error {
+// SetWritten implements FS.
+func (m *Mem) SetWritten(name string, written int64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if n := m.find(name); n != nil {
 		m.touch(n)
+		n.written = written
 		return nil
 	}
 	return syscall.ENOENT
 }
 
+// clockStep gives each change another second, and another fraction of one.
+const clockStep = 1_000_000_001
+
 func (m *Mem) touch(n *inode) {
-	m.clock++
+	m.clock += clockStep
 	n.written, n.changed = m.clock, m.clock
 }

@@ -172,8 +172,9 @@ func (o osFS) Times(path string) (written, changed int64, err error) {
 	return st.Mtim.Nano(), st.Ctim.Nano(), err
 }
 
-func (o osFS) Touch(path string) error {
-	return o.guarded(func() error { return unix.Utimes(o.path(path), nil) })
+func (o osFS) SetWritten(path string, written int64) error {
+	at := unix.NsecToTimespec(written)
+	return o.guarded(func() error { return unix.UtimesNano(o.path(path), []unix.Timespec{at, at}) })
 }
 
 // Reserve returns how much of a disk is kept from tenants, unless that is set.

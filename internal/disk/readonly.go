@@ -33,8 +33,8 @@ func (r readOnlyFS) Open(path string, _ Mode) (File, error) {
 	return &osFile{File: f, fd: f.Fd()}, nil
 }
 
-func (readOnlyFS) Rename(string, string) error { return syscall.EROFS }
-func (readOnlyFS) RemoveAll(string) error      { return syscall.EROFS }
-func (readOnlyFS) MkdirAll(string) error       { return syscall.EROFS }
-func (readOnlyFS) SyncDir(string) error        { return syscall.EROFS }
-func (readOnlyFS) Touch(string) error          { return syscall.EROFS }
+func (readOnlyFS) Rename(string, string) error    { return syscall.EROFS }
+func (readOnlyFS) RemoveAll(string) error         { return syscall.EROFS }
+func (readOnlyFS) MkdirAll(string) error          { return syscall.EROFS }
+func (readOnlyFS) SyncDir(string) error           { return syscall.EROFS }
+func (readOnlyFS) SetWritten(string, int64) error { return syscall.EROFS }

@@ -50,6 +50,7 @@ func (v *Snapshot) ReadHashes(p []byte, off int64) error {
 type Repair struct {
 	pool        *Pool
 	dir         string
+	name        string // empty if the store is damaged, for which nobody vouches
 	interrupted atomic.Bool
 
 	// old has the hashes of what is there, and next those of what is wanted.
@@ -70,6 +71,7 @@ func (p *Pool) Repair(dir string) *Repair { return &Repair{pool: p, dir: dir} }
 
 // Survey finds out what there is, for a store that is sound at a position.
 func (r *Repair) Survey(name string, at Position) error {
+	r.name = name
 	if err := r.pool.vet(r.dir, name, at, r.interrupted.Load); err != nil {
 		return err
 	}
@@ -89,7 +91,7 @@ func (r *Repair) Survey(name string, at Position) error {
 	if err := r.pool.fs.SyncDir(r.dir); err != nil {
 		return err
 	}
-	defer r.pool.Vouch(r.dir)
+	defer r.pool.Vouch(r.dir, r.name)
 	return r.data.Truncate(r.old.version.Size)
 }
 
@@ -309,7 +311,7 @@ func (r *Repair) Abort() {
 	if r.temp == nil {
 		return
 	}
-	defer r.pool.Vouch(r.dir) // or else the file is out of use already
+	defer r.pool.Vouch(r.dir, r.name) // or else the file is out of use already
 	fsys := r.pool.fs
 	_ = fsys.RemoveAll(path.Join(r.dir, tempName))
 	// Without a sync a finished one could come back, so name.db then keeps what that relies on.
@@ -344,7 +346,7 @@ func (p *Pool) CompleteRepair(dir, name string, logged Position) error {
 		err = p.fs.Rename(path.Join(dir, repairName), path.Join(dir, hotName))
 	}
 	if err == nil {
-		p.Vouch(dir)
+		p.Vouch(dir, name)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

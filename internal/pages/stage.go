@@ -133,7 +133,7 @@ func (p *Pool) Install(dir, name string, v Version) error {
 	}
 	err := p.fs.Rename(path.Join(dir, stagedName), dataPath(dir, name))
 	if err == nil {
-		p.Vouch(dir)
+		p.Vouch(dir, name)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		var f disk.File
 		if f, err = p.fs.Open(dataPath(dir, name), disk.Existing); err == nil {

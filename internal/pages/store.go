@@ -56,8 +56,6 @@ type Store struct {
 
 	// named and sized say that the names in the directory, and the size of name.db, are known to be durable.
 	named, sized bool
-	// vetted says that any later change of name.db is taken for this store's own.
-	vetted bool
 	// unsure lists manifests whose rename gave an error, and may have happened. Until another has
 	// replaced them, the checkpoint before them is held open.
 	unsure     []*manifest

@@ -123,11 +123,15 @@ func (s *Store) write(work func(*writer) error) (Outcome, error) {
 		w.store, w.from, w.head, w.guards, w.next, w.frames = nil, nil, nil, nil, nil, nil
 		writers.Put(w)
 	}()
-	err := w.from.open()
-	if err == nil && !s.vetted {
-		err = s.pool.vet(s.dir, s.name, s.position(), s.closed.Load)
-		s.vetted = err == nil
+	trusted, err := false, w.from.open()
+	if err == nil {
+		trusted, err = s.trusted()
 	}
+	defer func() {
+		if trusted && !errors.Is(err, disk.ErrSync) {
+			s.pool.Vouch(s.dir, s.name)
+		}
+	}()
 	if err == nil {
 		err = w.secureNames()
 	}
@@ -394,7 +398,6 @@ func (w *writer) trim() (plain bool, _ error) {
 	size, err := data.Size()
 	if err == nil && size > needed {
 		size, s.sized, err = needed, false, data.Truncate(needed)
-		s.pool.Vouch(s.dir)
 	}
 	s.reached.Store(size)
 	plain = size == w.from.version.Size && w.from.hot.File == nil && len(s.unsure) == 0

@@ -118,6 +118,21 @@ func TestStopBesideAFileThatWasPutBackUnderARunningNode(t *testing.T) {
 	})
 }
 
+func TestStopBesideAFileThatWasPutBackBeforeItsManifestWasCopied(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.putFileBack(s.stopCTwice())
+		for _, name := range s.c.files(s.db.dir()) {
+			if !strings.HasSuffix(name, ".db") {
+				content, err := disk.ReadFile(s.c.disk, name)
+				s.expect(errors.Join(err, disk.WriteFile(s.c.disk, name, content)), nil)
+			}
+		}
+		s.c.boot()
+		s.run(10 * time.Second)
+		s.expectNoOldFile()
+	})
+}
+
 func TestStopBesideAFileThatWasPutBackLeavesNoOldFile(t *testing.T) {
 	for _, life := range []time.Duration{0, 10 * time.Second} {
 		perform(t, func(s *scene) {

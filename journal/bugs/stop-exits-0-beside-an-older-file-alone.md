@@ -12,7 +12,7 @@ Status: fixed
 a new manifest. The manifest is then touched, so no format changes. The ctime, unlike the mtime, shows `cp -p` and `mv` too. A stop repeats the check of the start for each loaded replica whose file is closed.
 
 At first the manifest's ctime counted, and a tester hid an older file with `chown -R`, as chown-hides-an-older-file.
-A clock that is set back, or a `touch` or plain copy of the manifest, can still hide a change, which is then found as before.
+A `touch` of the manifest [hid it too](touched-manifest-hides-an-older-file.md).
 
 **Test.** `sim.TestStopBesideAFileThatWasPutBackAlone`, `sim.TestStopBesideAFileThatWasPutBackUnderARunningNode`, `pages.TestNoCheckpointHidesAFileThatWasPutBack`.
 

@@ -5,7 +5,7 @@ import "github.com/flotilla-db/flotilla/internal/pages"
 // Nothing opens a quiet replica's file, so one that was removed, made unreadable or put back while the node
 // was down would pass for sound until a client came for it, and the same may have befallen all three.
 // After a start, each is therefore opened once, and its manifest's header compared with the log. One that
-// has changed since its manifest is read whole. A stop does the same again for the files that are not open.
+// may have changed since its manifest is read whole. A stop does the same again for the files that are loaded.
 
 // checksAtOnce is how many files one job opens. There is one job at a time, and at most one a tick.
 const checksAtOnce = 256
@@ -30,7 +30,7 @@ func (s *Scheduler) Checking() bool { return s.checker.unfinished() }
 // CheckAgain is for a stop, since a file may also have been put back while the node ran.
 func (s *Scheduler) CheckAgain() {
 	for _, f := range s.all.Members() {
-		if f.generation != nil && f.store == nil && f.wantsCheck() {
+		if f.generation != nil && f.wantsCheck() {
 			s.checker.left = append(s.checker.left, f)
 		}
 	}
@@ -128,7 +128,7 @@ func (ch *checker) readOn() {
 	ch.s.runJob(f, scrubJob, func() (err error) {
 		if pool.Touched(dir, name) { // a checkpoint may have seen to it
 			if read, last, err = part(); last {
-				pool.Vouch(dir)
+				pool.Vouch(dir, name)
 			}
 		}
 		return err
