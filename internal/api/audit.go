@@ -67,6 +67,7 @@ type wishes struct {
 	Lost            []string    `json:"lost,omitempty"`
 	LostAreOff      bool        `json:"lost_are_off,omitempty"`
 	WithoutBackup   bool        `json:"without_backup,omitempty"`
+	WithoutDamaged  bool        `json:"without_damaged,omitempty"`
 	URL             string      `json:"url,omitempty"`
 	Keep            string      `json:"keep,omitempty"`
 	From            string      `json:"from,omitempty"`

@@ -22,14 +22,20 @@ func decodeExactly(r *http.Request, v any, form string) error {
 
 // givenUp is what a rescue is to go on without.
 type givenUp struct {
-	Lost          []string
-	LostAreOff    bool `json:"lost_are_off"`
-	WithoutBackup bool `json:"without_backup"`
+	Lost           []string
+	LostAreOff     bool `json:"lost_are_off"`
+	WithoutBackup  bool `json:"without_backup"`
+	WithoutDamaged bool `json:"without_damaged"`
 }
+
+const givenUpForm = `"lost": [NAME, ...], "lost_are_off": true, "without_backup": true, "without_damaged": true`
 
 func (g givenUp) options() (all []rescue.Option) {
 	if g.WithoutBackup {
 		all = append(all, rescue.WithoutBackup)
+	}
+	if g.WithoutDamaged {
+		all = append(all, rescue.WithoutDamaged)
 	}
 	if g.LostAreOff {
 		all = append(all, rescue.LostAreOff)
@@ -42,7 +48,7 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 		Node string
 		givenUp
 	}
-	if err := decodeExactly(r, &q, `{"node": NAME, "lost": [NAME, ...], "lost_are_off": true, "without_backup": true}`); err != nil {
+	if err := decodeExactly(r, &q, `{"node": NAME, `+givenUpForm+`}`); err != nil {
 		return 0, nil, err
 	}
 	db, err := cluster.ParseRef(r.PathValue("name"), r.URL.RawQuery)
@@ -64,7 +70,7 @@ func (a admin) rescueAll(r *http.Request) (int, any, error) {
 		After string
 		givenUp
 	}
-	if err := decodeExactly(r, &q, `{"after": NEXT, "lost": [NAME, ...], "lost_are_off": true, "without_backup": true}`); err != nil {
+	if err := decodeExactly(r, &q, `{"after": NEXT, `+givenUpForm+`}`); err != nil {
 		return 0, nil, err
 	}
 	if err := a.checkDeadline(r); err != nil {

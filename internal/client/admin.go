@@ -271,6 +271,7 @@ type GivenUp struct {
 	// LostAreOff is the operator's word that they do not run.
 	LostAreOff bool `json:"lost_are_off,omitempty"`
 	Backup     bool `json:"without_backup,omitempty"`
+	Damaged    bool `json:"without_damaged,omitempty"`
 }
 
 type rescueRequest struct {

@@ -176,6 +176,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A rescue dropped the databases that only the backup had](rescue-of-a-lost-cell-ignores-the-backup.md)
 - [A rescue dropped all that the backup had, for one damaged pack](rescue-passes-over-a-backup-with-one-bad-pack.md)
 - [A rescue passed over a damaged copy that had got further, and did not say so](rescue-passes-over-a-damaged-copy-in-silence.md)
+- [A rescue told of a further, damaged copy only when it had passed over it](rescue-only-warns-of-a-further-copy.md)
 - [A rescue passed over two copies with every write, because their disks were marked as forked](rescue-prefers-a-stale-replica-to-its-own-history.md)
 - [A rescue returned to a history that had been given up, or obeyed its deletions](rescue-prefers-an-abandoned-history.md)
 - [No database could be rescued while a node of another cell was down](rescue-waits-for-an-unrelated-node.md)
@@ -219,6 +220,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After a failed large write, a database could pass its size limit](staged-pages-raise-the-size-limit.md)
 - [A large write ended snapshots before it had committed](staging-ends-reports.md)
 - [A stop exited 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
+- [A stop exited 0 beside an older `NAME.db` if its manifest had been touched too](touched-manifest-hides-an-older-file.md)
 - [A stop exited 0 beside files that nobody had judged](stop-exits-0-beside-an-unjudged-file.md)
 - [A healthy node's stop exited 75, for a write that came after its signal](stop-exits-75-for-a-write-after-its-signal.md)
 - [A stop on a full disk never ended](stop-on-a-full-disk-never-ends.md)

@@ -26,6 +26,8 @@ type rescue struct {
 	*Operator
 	lost []string // as the operator has named them
 	from string   // the node whose copy to keep; empty for the best
+	// withoutDamaged is [WithoutDamaged].
+	withoutDamaged bool
 	// roll is the inventory of the system databases, for which every member was asked.
 	roll *remote.Inventory
 	// rolledAt is when the roll was begun, or last found to be true.
@@ -38,7 +40,7 @@ type rescue struct {
 }
 
 func beginRescue(ctx context.Context, op *Operator, lost []string, options ...Option) (_ *rescue, err error) {
-	r := &rescue{Operator: op, lost: lost, rolledAt: time.Now()}
+	r := &rescue{Operator: op, lost: lost, rolledAt: time.Now(), withoutDamaged: slices.Contains(options, WithoutDamaged)}
 	if op.archive != nil && !slices.Contains(options, WithoutBackup) {
 		r.savedOf = op.archive.Consult()
 	}

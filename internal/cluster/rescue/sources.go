@@ -126,6 +126,7 @@ func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]sou
 	slices.SortFunc(sources, func(a, b source) int {
 		return cmp.Or(proof.Further(b.Copy, a.Copy), cmp.Compare(a.Node, b.Node))
 	})
+	p.sources = slices.Clone(sources)
 	sources, forked, doubted := partForks(sources)
 	for _, s := range sources {
 		if s.Config.Deleted && !proof.Outlived(proof.Rank(&sources[0].Config), s.Config.Rescue.Count) {
@@ -194,20 +195,44 @@ type successor struct {
 	passedOver string
 }
 
-// notePassedOver looks among all sources for one that is further than both the copy that was taken and the backup.
-func (s *successor) notePassedOver(sources []source, saved Saved) {
-	for _, c := range sources {
+// WithoutDamaged lets a rescue pass over a damaged copy that had got further than all else.
+const WithoutDamaged = LostAreOff + 1
+
+// furtherThan returns the node of a tenant's copy that had got further than both the best sound one and the backup, if any.
+func (r *rescue) furtherThan(p *target, best proof.Copy) (node string) {
+	if r.from != "" || topology.IsSystem(p.name) {
+		return ""
+	}
+	for _, c := range p.sources {
 		last := membership.Origin{Group: c.Group, Term: c.LastTerm, Index: c.LastIndex}
-		if !c.Forked && !c.Config.Deleted && proof.Further(c.Copy, s.from) > 0 && saved.At != last && !saved.passes(last) {
-			s.passedOver = c.Node
+		if !c.Forked && !c.Config.Deleted && proof.Further(c.Copy, best) > 0 && p.saved.At != last && !p.saved.passes(last) {
+			node, best = c.Node, c.Copy
 		}
 	}
+	return node
+}
+
+// checkFurthest refuses to give up writes that a salvage may still read. Once the database has taken others,
+// they could only be merged by hand.
+func (r *rescue) checkFurthest(p *target, sound []source) error {
+	var best proof.Copy
+	if len(sound) > 0 {
+		best = sound[0].Copy
+	}
+	if node := r.furtherThan(p, best); node != "" && !r.withoutDamaged {
+		return fmt.Errorf("%w: the copy of %q on %s had got further than any other, but is damaged; read it with "+
+			"'flotilla salvage', or give its last writes up with --without-damaged", outcome.ErrRefused, p.name, node)
+	}
+	return nil
 }
 
 // found makes a successor from the first of some sources that turns out to be sound.
 func (r *rescue) found(ctx context.Context, p *target, sources []source, q founding) (successor, error) {
 	q.Config.Settings.Origin.Group, q.Saved = p.Group, p.saved
-	for _, s := range sources {
+	for i, s := range sources {
+		if err := r.checkFurthest(p, sources[i:]); err != nil {
+			return successor{}, err
+		}
 		q.Group, q.Copy = remote.NewID(), s.ID
 		next, err := callFound.Call(ctx, r.Peers, s.Node, q)
 		if next.from = s.Copy; !errors.Is(err, multiraft.ErrDamaged) {
@@ -215,7 +240,7 @@ func (r *rescue) found(ctx context.Context, p *target, sources []source, q found
 		}
 		r.Log.Warn("a rescue passes over a copy that is damaged", "database", p.name, "peer", s.Node, "error", err)
 	}
-	if err := r.noSource(p); err != nil {
+	if err := cmp.Or(r.noSource(p), r.checkFurthest(p, nil)); err != nil {
 		return successor{}, err
 	}
 	if q.Group, q.Copy = remote.NewID(), ""; !topology.IsSystem(p.name) {

@@ -33,7 +33,6 @@ func (r *rescue) succeed(ctx context.Context, p *target) (successor, error) {
 	}
 	var next successor
 	sources, err := r.gather(ctx, p.holders(), gathering{Groups: []uint64{p.Group}, Seal: true})
-	all := slices.Clone(sources)
 	if err == nil {
 		sources, err = r.usable(ctx, p, sources)
 	}
@@ -51,9 +50,7 @@ func (r *rescue) succeed(ctx context.Context, p *target) (successor, error) {
 	case err != nil:
 		return successor{}, fmt.Errorf("%w: rescue %q again: %v", outcome.ErrUnknown, p.name, err)
 	}
-	if r.from == "" && !topology.IsSystem(p.name) {
-		next.notePassedOver(all, p.saved)
-	}
+	next.passedOver = r.furtherThan(p, next.from)
 	r.Log.Warn("rescued a database from one copy", "database", p.name, "peer", next.Node)
 	// If this is lost, the source stays set aside, and repair chooses the nodes.
 	remote.Tell(ctx, r.groups, callSettle, next, []string{next.Node})

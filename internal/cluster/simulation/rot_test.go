@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 )
 
 func TestADeadNodeIsNotRemovedWhileTheOtherRootsHaveRotted(t *testing.T) {
@@ -45,6 +49,12 @@ func TestARescueTellsOfAFurtherCopyThatIsDamaged(t *testing.T) {
 			})
 			time.Sleep(5 * time.Second)
 			result, err := p.node.Rescue(p.ctx, acme, "", others[1:], lostAreOff)
+			if damaged {
+				if !errors.Is(err, cluster.ErrRefused) || !strings.Contains(err.Error(), leader.name) {
+					t.Fatalf("a rescue that would pass over the furthest copy gives %+v, %v", result, err)
+				}
+				result, err = p.node.Rescue(p.ctx, acme, "", others[1:], lostAreOff, rescue.WithoutDamaged)
+			}
 			if must(t, err); strings.Contains(result.Warning, leader.name) != damaged {
 				t.Errorf("the furthest copy is damaged: %v, and the rescue gives %+v", damaged, result)
 			}
