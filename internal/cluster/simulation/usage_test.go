@@ -175,3 +175,59 @@ func TestARestoreLearnsOfMigrationsWhileTheRootsCellIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestALaterPageOfANodesDatabasesHasTheLatestCalls(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		d := w.metered()
+		d.used <- database.Usage{Calls: 7}
+		page, err := d.ledger.On(w.t.Context(), d.Nodes[0], "0", 10)
+		if err != nil || len(page.Databases) != 1 || page.Databases[0].Calls != 7 {
+			t.Errorf("it has %+v: %v", page, err)
+		}
+	})
+}
+
+func TestUsageNamesTheDaysOfADiskThatWasLostWhileItsMatesWereDown(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	simulate(t, 1, 3, func(w *world) {
+		d := w.metered()
+		midnight := time.Now().Truncate(day).Add(3 * day)
+		setClocks(time.Until(midnight)+10*time.Second, w.machines...)
+		d.expect(0, 0)
+		w.kill(w.machines...)
+		lost := w.machines[0]
+		<-lost.last.ended
+		w.locked(func() { w.format(lost) })
+		setClocks(time.Until(midnight)+3*day, w.machines...)
+		w.start(w.machines...)
+		w.settle()
+		for _, m := range w.machines {
+			at := w.running(m)
+			d.ledger = usage.New(at.node.Fleet().Members, at.router, func() map[uint64]database.Usage { return nil })
+		}
+		for offset, want := range map[time.Duration]bool{-2 * day: false, -day: true, 0: true, day: false} {
+			date := midnight.Add(offset).UTC().Format(time.DateOnly)
+			if r, err := d.ledger.Of(w.t.Context(), d.name, usage.Range{From: date, To: date}); err != nil || r.Incomplete != want {
+				t.Errorf("for %s it has %+v: %v", date, r.Doubts, err)
+			}
+		}
+	})
+}
+
+func TestUsageIsSplitAtMidnight(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		d := w.metered()
+		d.used <- database.Usage{Calls: 7}
+		d.expect(7, 0)
+		setClocks(24*time.Hour, w.machines...)
+		d.used <- database.Usage{Calls: 2}
+		d.expect(9, 0)
+		r, err := d.ledger.Of(w.t.Context(), d.name, usage.Range{From: "1999-01-01"})
+		if err != nil || len(r.Days) != 2 || r.Days[0].Calls != 7 || r.Incomplete {
+			t.Errorf("it has %+v: %v", r, err)
+		}
+	})
+}

@@ -11,11 +11,9 @@ import (
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
-	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // OpenDays has an empty file for each day of which some counts may be only in memory. A start that finds one has the
@@ -27,14 +25,8 @@ type gaps struct {
 	mu sync.Mutex
 	// marked has the days that have a file, and for each whether the directory has yet to hear of a loss.
 	marked map[directory.Day]bool
-	mates  map[string]mate
-}
-
-// A mate is what a node has last seen of another in its cell.
-type mate struct {
-	disks []uint64
-	day   directory.Day // the last on which it was up
-	left  bool          // in good order
+	// mates is what the node has last seen of them, and keptMates what [matesFile] has.
+	mates, keptMates map[string]mate
 }
 
 func fileOf(day directory.Day) string { return path.Join(OpenDays, strconv.FormatInt(int64(day), 10)) }
@@ -50,26 +42,31 @@ func (l *Ledger) loadGaps() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(l.FS.MkdirAll(OpenDays), l.FS.SyncDir(path.Dir(OpenDays)), l.FS.SyncDir("."))
 	}
-	return errors.Join(err, l.markToday())
+	return errors.Join(err, l.loadMates(), l.markToday())
 }
 
-// markToday looks ahead, so that a day is marked before its first call. Its sync survives a power cut.
+// markToday looks ahead, so that a day is marked before its first call.
 func (l *Ledger) markToday() error {
 	l.gaps.mu.Lock()
 	defer l.gaps.mu.Unlock()
 	for _, day := range []directory.Day{directory.DayOf(l.Wall()), directory.DayOf(l.Wall().Add(2 * collectEvery))} {
 		if _, ok := l.gaps.marked[day]; !ok {
-			f, err := l.FS.Open(fileOf(day), disk.Create)
-			if err != nil {
+			if err := l.createMark(day); err != nil {
 				return err
 			}
 			l.gaps.marked[day] = false
-			if err := errors.Join(f.Close(), l.FS.SyncDir(OpenDays)); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+// createMark syncs, so that the file survives a power cut.
+func (l *Ledger) createMark(day directory.Day) error {
+	f, err := l.FS.Open(fileOf(day), disk.Create)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), l.FS.SyncDir(OpenDays))
 }
 
 // unmark is for the days before one, whose counts are all safe. A file that stays only has a day called incomplete.
@@ -78,44 +75,6 @@ func (l *Ledger) unmark(before directory.Day) {
 	defer l.gaps.mu.Unlock()
 	maps.DeleteFunc(l.gaps.marked, func(day directory.Day, lost bool) bool {
 		return day < before && !lost && l.FS.RemoveAll(fileOf(day)) == nil
-	})
-}
-
-// watchMates marks a day for a node that cannot: it has died, and has then lost its disk or been removed.
-func (l *Ledger) watchMates() {
-	l.gaps.mu.Lock()
-	defer l.gaps.mu.Unlock()
-	v := l.members.View()
-	if v == nil {
-		return
-	}
-	now, departed := map[string]mate{}, l.Host.Departed(true)
-	for _, name := range v.Mates {
-		m := mate{l.Host.Incarnations(name), l.gaps.mates[name].day, slices.Contains(departed, name)}
-		if l.Host.Peer(name) == multiraft.PeerUp {
-			m.day, m.left = directory.DayOf(l.Wall()), v.Node(name).State == topology.Draining // a removal has it write
-		}
-		now[name] = m
-	}
-	for name, was := range l.gaps.mates {
-		removed := v.Node(name) == nil || v.Node(name).State == topology.Removed
-		replaced := slices.ContainsFunc(now[name].disks, func(disk uint64) bool { return !slices.Contains(was.disks, disk) })
-		if was.day != 0 && len(was.disks) > 0 && !was.left && (removed || replaced) {
-			l.gaps.marked[was.day] = true
-		}
-	}
-	l.gaps.mates = now
-}
-
-// AnnounceRemoval has the mates of a node that has saved its counts see it draining, however short that was.
-// One that misses this can only have the day called incomplete.
-func AnnounceRemoval(ctx context.Context, m *members.Members, cell int) {
-	ctx, cancel := context.WithTimeout(ctx, collectEvery)
-	defer cancel()
-	work.Each(m.View().Cell(cell), 16, func(_ int, n topology.Node) {
-		if !m.Down(n.Name) && m.Entrust(ctx, n.Name) == nil {
-			_, _ = callFlush.Call(ctx, m.Peers, n.Name, EveryGroup) // which begins with watchMates
-		}
 	})
 }
 

@@ -197,9 +197,7 @@ func (l *Ledger) On(ctx context.Context, node, after string, limit int) (page Pa
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*env.Patience)
 	defer cancel()
-	if after == "" {
-		page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
-	}
+	page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
 	entries, more, err := l.directory.On(ctx, node, after, limit)
 	if err != nil {
 		return page, err
