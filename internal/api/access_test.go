@@ -74,6 +74,10 @@ func TestEveryRouteRefusesATokenThatHasEndedInAnyWay(t *testing.T) {
 		"revoked, and dropped from the list": {signed, func(string) auth.Revoked {
 			return auth.Revoked{Through: time.Now().Add(2 * time.Hour).Unix()}
 		}},
+		"made by a cluster whose revocations are unknown": {
+			func() (string, error) { return secret.Issue(auth.Claims{Admin: true, Cluster: "former"}, time.Hour) },
+			func(string) auth.Revoked { return auth.Revoked{}.Of("present") },
+		},
 		"revoked as an earlier release's": {
 			func() (string, error) {
 				claims := jwt.MapClaims{"admin": true, "jti": strings.Repeat("A", 26), "exp": time.Now().Add(time.Hour).Unix()}
@@ -102,7 +106,11 @@ func TestEveryRouteRefusesATokenThatHasEndedInAnyWay(t *testing.T) {
 					}
 				}
 			}
+			socket := f.hello(token, "hello_ok")
+			socket.await(socket.send(`"open_stream","stream_id":1`), "response_ok")
 			c.known.SetRevoked(way.end(auth.IDOf(token)))
+			socket.await(socket.send(`"execute","stream_id":1,"stmt":{"sql":"SELECT 1"}`), "UNAUTHORIZED")
+			f.hello(token, "UNAUTHORIZED")
 			for route, request := range held {
 				io.WriteString(request.Conn, "{}")
 				if status := request.status(); status != http.StatusUnauthorized {

@@ -134,11 +134,11 @@ func (r *Revocations) Revokes(t Identity) bool {
 		t.EarlierAdmin && set.earlierAdmin || t.ExpiresAt != 0 && t.ExpiresAt <= set.through*1e6)
 }
 
-// Foreign reports whether a token is from a cluster whose revocations are unknown here. A node that has no
+// Foreign reports whether a token's issuer is a cluster whose revocations are unknown here. A node that has no
 // cluster yet cannot tell, and has nothing to serve.
-func (r *Revocations) Foreign(c Claims) bool {
+func (r *Revocations) Foreign(issuer string) bool {
 	set := r.revoked.Load()
-	return c.Cluster != "" && set != nil && !slices.Contains(set.clusters, c.Cluster)
+	return issuer != "" && set != nil && !slices.Contains(set.clusters, issuer)
 }
 
 // Judge returns [ErrExpired] or [ErrRevoked] if a token has ended by now. Whatever a token sets off asks

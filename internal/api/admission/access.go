@@ -18,6 +18,7 @@ type Grant struct {
 	readOnly bool
 	epoch    int64 // 0 for an administrator
 	token    auth.Identity
+	issuer   string // see [auth.Claims.Cluster]
 	admin    Holder // of an admin token
 }
 
@@ -61,7 +62,7 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 	case p != nil:
 		return Grant{}, p
 	case claims.Admin:
-		return Grant{Database: name, token: claims.Identity, admin: holderOf(claims)}, nil
+		return Grant{Database: name, token: claims.Identity, issuer: claims.Cluster, admin: holderOf(claims)}, nil
 	case claims.Scope != "":
 		return Grant{}, Forbidden.Because(
 			"the scope %s runs no SQL; make a token with `flotilla db token %s`", claims.Scope, name)
@@ -69,7 +70,7 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 		return Grant{}, Forbidden.Because(
 			"the token is for another database; make one with `flotilla db token %s`", name)
 	}
-	return Grant{name, claims.ReadOnly, claims.Epoch, claims.Identity, Holder{}}, nil
+	return Grant{name, claims.ReadOnly, claims.Epoch, claims.Identity, claims.Cluster, Holder{}}, nil
 }
 
 // AuthorizeAdmin checks a token for a request that is open to admin tokens and to some scopes. It names
@@ -133,14 +134,20 @@ func (g *Controller) verify(token string) (auth.Claims, *Problem) {
 			"no token was sent; make one with %s, and send it as a Bearer token", tokenCommands)
 	}
 	claims, err := g.verifier.Verify(token)
-	if err == nil && g.revocations.Foreign(claims) {
-		err = auth.ErrForeign
-	} else if err == nil {
-		err = g.revocations.Judge(claims.Identity)
+	if err == nil {
+		err = g.judge(claims.Identity, claims.Cluster)
 	}
 	if err != nil {
 		g.metrics.badTokens.Inc()
 		return auth.Claims{}, Unauthorized.Because("%v; make a new one with %s", err, tokenCommands)
 	}
 	return claims, nil
+}
+
+// judge includes the issuer each time, since a node that was blank may have joined a cluster meanwhile.
+func (g *Controller) judge(token auth.Identity, issuer string) error {
+	if g.revocations.Foreign(issuer) {
+		return auth.ErrForeign
+	}
+	return g.revocations.Judge(token)
 }

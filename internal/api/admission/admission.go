@@ -153,7 +153,7 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 	call := g.call(x)
 	if g.Secure() {
 		// The body may have been slow to come, or the request have waited on its socket.
-		if err := g.revocations.Judge(call.Token); err != nil {
+		if err := g.judge(call.Token, x.Grant.issuer); err != nil {
 			done(database.Reply{Status: database.Unauthorized, Message: err.Error()})
 			return
 		}
