@@ -18,6 +18,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // revocable is a leader that refuses every token once it is set.
@@ -273,4 +274,22 @@ func TestOneDatabaseCannotTakeAllConnections(t *testing.T) {
 			f.expect(f.do("POST /db/acme/v2/pipeline", nil, "Authorization", "Bearer "+sign(auth.Claims{Database: "acme"})), 200, "")
 		})
 	}
+}
+
+func TestAFloodOfStrangersDelaysNoNewcomer(t *testing.T) {
+	t.Parallel()
+	const connections = 8
+	secret, sign := newSecret(t)
+	f := start(t, Options{Secret: secret, MaxConnections: connections})
+	began := time.Now()
+	for range 2 * connections {
+		f.connect("")
+	}
+	newcomer := f.connect("POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " +
+		sign(auth.Claims{Database: "acme"}) + "\r\nContent-Length: 2\r\n\r\n{}")
+	var delayed error
+	if (heldRequest{newcomer, bufio.NewReader(newcomer)}).status() != http.StatusOK || time.Since(began) >= time.Second {
+		delayed = fmt.Errorf("a good token has waited for %v", time.Since(began))
+	}
+	knownbug.Expect(t, "flood-keeps-new-connections-waiting", delayed)
 }

@@ -27,7 +27,8 @@ import (
 //     That one may have lost the entry with its disk, so all of them must be [members.Members.Informed].
 //     Outside the root's cell the whole cell will do too, since most of its disks would have to have lost it.
 //
-// A leader that has heard neither half of its cell nor the root for knowledgeLife runs SQL for no token.
+// A leader that has heard neither half of its cell nor the root for knowledgeLife runs SQL for no token. In that half,
+// it is enough that a node [members.Members.Remembers], so that tenants outlast a power cut while the root is away.
 // For administration, a node that cannot tell takes no token that is [auth.Issued]. It must take the others, or nobody could rescue it.
 // So their revocation succeeds only if every node has recorded it.
 
@@ -155,7 +156,8 @@ func (c *Cluster) followRevocations(ctx context.Context) {
 	}
 }
 
-// askAround calls heardHalf as soon as it has pulled the topology of half of the cell.
+// askAround calls heardHalf as soon as it has pulled the topology of half of the cell that can have lost none,
+// or of all that is left of the cell.
 func (c *Cluster) askAround(ctx context.Context, heardHalf func()) auth.Awareness {
 	ctx, cancel := context.WithTimeout(ctx, pullPatience)
 	defer cancel()
@@ -165,14 +167,15 @@ func (c *Cluster) askAround(ctx context.Context, heardHalf func()) auth.Awarenes
 	if v.Self.Cell != v.Root.Cell {
 		more = min(more, half+1) // it may have to start without the root
 	}
-	var heard, informed atomic.Int64
+	var heard, informed, remembering atomic.Int64
 	hear := func(node string) {
 		knows := c.members.Informed(ctx, node)
+		remembers := knows || c.members.Remembers(ctx, node)
 		if node == v.Self.Name || c.members.Pull(ctx, node) {
 			if knows {
 				informed.Add(1)
 			}
-			if heard.Add(1) == half {
+			if all := heard.Add(1) > int64(len(mates)); all || remembers && remembering.Add(1) == half {
 				heardHalf()
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
@@ -145,7 +146,7 @@ func emptyTempDir(fsys disk.FS) error {
 	}
 	for _, name := range names {
 		if name != disk.LostAndFound && name != restore.SpoolDir && name != auditFile &&
-			!slices.Contains([]string{datadir.Outlines, usage.OpenDays}, path.Join(tempDir, name)) {
+			!slices.Contains([]string{datadir.Outlines, usage.OpenDays, members.InformedDisks}, path.Join(tempDir, name)) {
 			err = errors.Join(err, fsys.RemoveAll(path.Join(tempDir, name)))
 		}
 	}

@@ -13,6 +13,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A cursor of many steps is refused long before its 8 GiB](cursor-of-many-steps-ends-at-32-mib.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
+- [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
 - [A key's result shows any writer rows that have since been deleted](keys-result-shows-deleted-rows.md)
@@ -26,9 +27,11 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A recovery from a bucket that was rolled back exits 0](recovery-from-a-rolled-back-bucket-exits-0.md)
 - [After the loss of all nodes, a recovery lacks the last seconds](recovery-lacks-the-last-seconds.md)
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
+- [A removed machine keeps the secret](removed-machine-keeps-the-secret.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
 - [After `executeMultiple()` has left foreign keys off, a later call can cascade](script-leaves-foreign-keys-off-for-no-later-call.md)
+- [A revocation that no remaining copy has is undone](revocation-that-no-copy-has-is-undone.md)
 - [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
@@ -81,6 +84,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A fast clock hid the loss of a pack](fast-clock-hides-a-lost-pack.md)
 - [Age alone decided whose packs a steward regrouped](fast-steward-takes-live-nodes-packs.md)
 - [The file of a creation that failed stayed set aside](first-file-of-a-failed-creation-stays-set-aside.md)
+- [One emptied or restored disk had a cut-off pair take a revoked token](forgetful-disk-puts-a-pair-in-touch.md)
 - [Beside an FTS4 index, a posting's lines were stored under entry 0](fts4-zeroes-last-insert-rowid.md)
 - [After a node's death, a sound Go program's statement got SQLITE_MISUSE](go-pool-gets-misuse-after-a-restart.md)
 - [The Go driver's WebSocket doubled and lost writes](go-socket-repeats-a-write-that-a-paused-node-holds.md)
@@ -100,6 +104,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [An imported file's trigger ran without a limit of time](imports-trigger-runs-without-a-time-limit.md)
 - [A new node split off a cell that was mostly dead nodes](join-splits-off-a-cell-of-dead-nodes.md)
 - [A join with USING read deleted rows](join-using-reads-deleted-rows.md)
+- [A joining node took another cluster's token](joining-node-takes-another-clusters-token.md)
 - [Staging used up a key's lifetime](key-expires-while-its-write-stages.md)
 - [A killed node that then lost its disk left usage unmarked](killed-node-passes-for-stopped-in-usage.md)
 - [Later writes joined a transaction that their client had left](knex-writes-after-a-failed-commit-are-lost.md)
@@ -183,6 +188,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A restart with a slow clock ended the cluster's backup](restart-with-a-slow-clock-ends-the-backup.md)
 - [A whole cell that restarted without the root refused sign-ups](restarted-cell-refuses-sign-ups.md)
 - [An import that was restored over a namesake got all its migrations again](restore-in-place-forgets-an-imports-past.md)
+- [Usage lacked the counts of a lost disk, and did not say so](restarted-mates-forget-lost-usage.md)
 - [A restore or fork outlived its token](restore-outlives-its-token.md)
 - [A restore of a canary exited 0, and its migration ran again](restore-reruns-a-paused-migration.md)
 - [A restore took back writes that the store had lost, so that they were nowhere](restore-takes-back-writes-that-the-store-has-lost.md)

@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** The node cannot know of the revocation.
 
-**Left to try.** Ask for proof of the secret there too. We did not, since `status` and monitoring would then fail just when a majority is lost.
+**Why nothing mends it.** Its disk and its messages are those of a node that lost power when the copy was taken, and whose mates did not come back. There the token is good, and `status` and `/metrics`
+must answer it, since they say for whom the node waits. To ask for proof of the secret would stop monitoring just when a majority is lost. A token from `flotilla token create` is refused in both histories.
 
 **Test.** `security.TestALoneRestoredNodeServesARevokedTokenNothing`.

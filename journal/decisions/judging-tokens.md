@@ -12,7 +12,7 @@ To ask the cell before a call, as administration does, would put a round of requ
 all of its mates is told of each revocation, so it extends its lease without asking. It asks only after a start, a pause or a lost peer.
 
 **SQL and administration differ** in whose word counts. For administration, half of the cell must have been in touch since they started, or, outside the root's cell, all of it must answer. If SQL asked the same, a cell that loses power while the root's
-cell is away would serve no tenant until its last node was back. So for SQL any half will do. It is wrong only if every node of that half has missed the revocation or lost it with its disk.
+cell is away would serve no tenant until its last node was back. So for SQL it is enough that a node was in touch before its start, [on the same disk](../bugs/forgetful-disk-puts-a-pair-in-touch.md).
 
 **Proof of the secret.** A lone restored node cannot know of a revocation, whatever it asks. But whoever may rescue it has the secret, from which the revoked token was made.
 The challenge is the deadline that those requests already carry, so the proof needs no state and lasts 10 s.

@@ -52,3 +52,24 @@ func TestADeletedRowLeavesTheNodesDisk(t *testing.T) {
 	}))
 	knownbug.Expect(t, "deleted-rows-stay-on-disk", found)
 }
+
+func TestARemovedMachineIsShutOut(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Secure: true})
+	first, removed := c.Nodes[0], c.Join()
+	c.WaitReady()
+	removed.ExpectExit()
+	node := "/v1/nodes/" + removed.Name
+	c.Eventually("the drain", func() error { return first.Admin("POST", node+"/drain", nil, nil) })
+	c.Eventually("the removal", func() error { return first.Admin("DELETE", node, nil, nil) })
+	var admitted error
+	// That machine has the same file as all others.
+	switch status, body := send(first, newAdmin(t, c).Token, "GET /v1/status", nil); status {
+	case 200:
+		admitted = errors.New("its secret signs a good admin token")
+	case 401:
+	default:
+		t.Fatal(status, body)
+	}
+	knownbug.Expect(t, "removed-machine-keeps-the-secret", admitted)
+}

@@ -182,6 +182,7 @@ func TestClientPortTakesOnlyTLSAndFollowsItsCertificate(t *testing.T) {
 		}
 	}
 	c.Eventually("it serves over TLS", readsWith(first))
+	secure := openSocketWith(t, first, "https://"+addr, c.Token, "victim")
 	heard := converse(t, dial(t, addr), "GET /healthz HTTP/1.0\r\n\r\n")
 	if strings.Contains(heard, " 200 ") {
 		t.Errorf("without TLS: %q", heard)
@@ -193,6 +194,9 @@ func TestClientPortTakesOnlyTLSAndFollowsItsCertificate(t *testing.T) {
 		t.Error("TLS 1.1 was accepted")
 	}
 	c.Eventually("it serves the new certificate", readsWith(certify(certFile, keyFile)))
+	if !secure.reads() {
+		t.Error("a WebSocket over TLS does not outlast the renewal")
+	}
 }
 
 func TestServeNeedsASecretOrToBeToldOtherwise(t *testing.T) {

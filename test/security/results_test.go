@@ -12,7 +12,7 @@ import (
 )
 
 // deleteOnce sends a keyed call whose result is the row that it deletes.
-func deleteOnce(n *harness.Node, database string) string {
+func deleteOnce(n harness.Client, database string) string {
 	const call = `{"requests":[{"type":"execute","stmt":{"sql":"DELETE FROM t RETURNING v"}},{"type":"close"}]}`
 	r := must(http.NewRequest("POST", n.URL+"/db/"+database+"/v2/pipeline", strings.NewReader(call)))
 	r.Close = true
@@ -29,7 +29,7 @@ func TestAKeyOutlivesItsResultWhichThenNobodySees(t *testing.T) {
 	n := c.Nodes[0]
 	create(t, c, "victim")
 	must(n.Exec("victim", "INSERT INTO t VALUES ('"+confidential+"')"))
-	if first := deleteOnce(n, "victim"); !strings.Contains(first, confidential) {
+	if first := deleteOnce(n.Client, "victim"); !strings.Contains(first, confidential) {
 		t.Fatal(first)
 	}
 	must(n.Exec("victim", "INSERT INTO t VALUES ('later')"))
@@ -52,7 +52,7 @@ func TestAKeyOutlivesItsResultWhichThenNobodySees(t *testing.T) {
 	}
 	c.Eventually("the import", func() error { return n.Create("copy", file) })
 	for _, name := range []string{"victim", "copy"} {
-		if repeat := deleteOnce(n, name); !strings.Contains(repeat, "IDEMPOTENCY_EXPIRED") {
+		if repeat := deleteOnce(n.Client, name); !strings.Contains(repeat, "IDEMPOTENCY_EXPIRED") {
 			t.Errorf("a repeat at %s gets %s", name, repeat)
 		}
 		if rows := must(n.Exec(name, "SELECT v FROM t")); len(rows[0]) != 1 {

@@ -100,10 +100,14 @@ type socket struct {
 }
 
 func openSocket(t *testing.T, n *harness.Node, token, database string) socket {
+	return openSocketWith(t, nil, n.URL, token, database)
+}
+
+func openSocketWith(t *testing.T, client *http.Client, url, token, database string) socket {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 	t.Cleanup(cancel)
-	options := &websocket.DialOptions{Subprotocols: []string{"hrana3"}}
-	conn, _, err := websocket.Dial(ctx, n.URL+"/db/"+database+"/", options)
+	options := &websocket.DialOptions{Subprotocols: []string{"hrana3"}, HTTPClient: client}
+	conn, _, err := websocket.Dial(ctx, url+"/db/"+database+"/", options)
 	if err != nil {
 		return socket{}
 	}

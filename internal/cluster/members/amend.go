@@ -41,7 +41,7 @@ func (m *Members) ReadRoot(ctx context.Context) (version uint64, err error) {
 			return m.ReadRoot(ctx)
 		}
 	}
-	m.informed.Store(true)
+	m.NoteInformed()
 	return version, nil
 }
 

@@ -50,7 +50,7 @@ func (m *Members) Adopt(t *topology.Topology) {
 func (m *Members) Run(ctx context.Context) error {
 	go m.gossip(ctx)
 	go m.outrunForks(ctx)
-	recorded := m.restored
+	recorded, unmarked := m.restored, m.secret != "" // only tokens need the mark
 	var honoured []topology.Identity
 	var rootIndex uint64
 	var last *View
@@ -74,6 +74,7 @@ func (m *Members) Run(ctx context.Context) error {
 		if m.Upkeep.Note("restoring revocations that only this node knows", untold); untold != nil {
 			pause = time.Second
 		}
+		informed := m.informed.Load()
 		v := m.View()
 		if v.Version > recorded && (m.forgotten.Load() == nil || v.Removed()) {
 			// A full disk must not stop the node: an old record only makes a restart ask around.
@@ -86,6 +87,11 @@ func (m *Members) Run(ctx context.Context) error {
 		}
 		if v.Removed() {
 			return ErrRemoved
+		}
+		if unmarked && informed && recorded >= v.Version {
+			if unmarked = m.markInformed() != nil; unmarked {
+				pause = min(pause, env.Patience)
+			}
 		}
 		if !slices.Equal(honoured, v.Disowned) {
 			if err := m.HonourLosses(ctx, v.Disowned); err != nil {
@@ -228,16 +234,6 @@ func (m *Members) updateFrom(_ context.Context, version uint64) (update, error) 
 	}
 	return update{}, nil
 }
-
-// Informed reports whether a node, which may be this one, has read the root since it started, or pulled from half
-// of its cell that had. Until then it may lack a version that it once recorded, since its disk may have been emptied or restored.
-func (m *Members) Informed(ctx context.Context, node string) bool {
-	informed, err := callInformed.Call(ctx, m.Peers, node, rpc.None{})
-	return informed && err == nil
-}
-
-// NoteInformed follows such a pull. So a cell can restart one by one while the root is away.
-func (m *Members) NoteInformed() { m.informed.Store(true) }
 
 // offer names a node that has a version of the topology.
 type offer struct {

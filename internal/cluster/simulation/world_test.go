@@ -42,6 +42,7 @@ const (
 
 // A world is the machines, their network, and the truth about every group.
 type world struct {
+	secret      string // its fingerprint, for the nodes that start from now on
 	unknownCall string // no node serves it, as if they ran an earlier build
 
 	t        *testing.T
@@ -246,7 +247,7 @@ func (w *world) startOne(m *machine) {
 		Host: p, Shelf: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
 	}
 	o.Wall = func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load()) * time.Microsecond) }
-	o.Revocations, o.Presumed = &p.revoked, saved.Presumed
+	o.Revocations, o.Presumed, o.Secret = &p.revoked, saved.Presumed, w.secret
 	founders := map[string]string{}
 	for _, f := range w.machines[:w.founders] {
 		founders[f.name], o.Seeds = f.address, append(o.Seeds, f.address)
