@@ -3,13 +3,13 @@ package api
 import (
 	"bytes"
 	"cmp"
-	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"sync"
 	"time"
@@ -46,7 +46,7 @@ func (c *certificate) load() (changed bool, _ error) {
 	}
 	pair, err := tls.X509KeyPair(cert, key)
 	if err == nil && c.pair != nil {
-		err = c.checkSuccessor(pair.Leaf, cert)
+		err = c.checkSuccessor(pair, cert)
 	}
 	if err = cmp.Or(certErr, keyErr, err); err != nil {
 		return false, fmt.Errorf("loading the TLS certificate: %w", err)
@@ -56,22 +56,31 @@ func (c *certificate) load() (changed bool, _ error) {
 }
 
 // checkSuccessor refuses a certificate that would fail every new connection, given the file that has it.
-func (c *certificate) checkSuccessor(next *x509.Certificate, file []byte) error {
-	const leastRSABits = 1024 // crypto/rsa signs with no fewer
-	now := time.Now()
+func (c *certificate) checkSuccessor(pair tls.Certificate, file []byte) error {
+	next, now := pair.Leaf, time.Now()
 	valid := func(leaf *x509.Certificate) bool { return !now.Before(leaf.NotBefore) && !now.After(leaf.NotAfter) }
 	for block := new(pem.Block); block != nil; {
 		block, file = pem.Decode(file)
 	}
-	switch key, isRSA := next.PublicKey.(*rsa.PublicKey); {
+	switch {
 	case bytes.Contains(file, []byte("-----BEGIN")):
 		return errors.New("its file is cut short")
-	case isRSA && key.N.BitLen() < leastRSABits:
-		return errors.New("its key is too short")
 	case valid(c.pair.Leaf) && !valid(next):
 		return fmt.Errorf("it is valid only from %v to %v", next.NotBefore, next.NotAfter)
 	}
-	return nil
+	return tryHandshake(pair)
+}
+
+// tryHandshake finds out, in memory, whether TLS can use a key.
+func tryHandshake(pair tls.Certificate) error {
+	server, client := net.Pipe()
+	defer server.Close()
+	server.SetDeadline(time.Now().Add(5 * time.Second)) // a pipe has no buffer, and a failure may have both ends write
+	go func() {
+		defer client.Close()
+		tls.Client(client, &tls.Config{InsecureSkipVerify: true}).Handshake() // the server fails if this does
+	}()
+	return tls.Server(server, &tls.Config{Certificates: []tls.Certificate{pair}, SessionTicketsDisabled: true}).Handshake()
 }
 
 func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {

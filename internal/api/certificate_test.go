@@ -1,7 +1,11 @@
 package api
 
 import (
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -15,10 +19,14 @@ import (
 
 // writePair writes a self-signed certificate with a serial number, and its key. It has expired if that is zero.
 func writePair(t *testing.T, certFile, keyFile string, serial int64) {
-	public, private, err := ed25519.GenerateKey(nil)
+	_, private, err := ed25519.GenerateKey(nil)
 	check(t, err)
+	writePairOf(t, private, certFile, keyFile, serial)
+}
+
+func writePairOf(t *testing.T, private crypto.Signer, certFile, keyFile string, serial int64) {
 	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotAfter: time.Now().AddDate(int(serial), 0, -1)}
-	cert, err := x509.CreateCertificate(nil, template, template, public, private)
+	cert, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	check(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)
 	check(t, err)
@@ -76,4 +84,14 @@ func TestCertificateFollowsItsFiles(t *testing.T) {
 	check(t, err)
 	check(t, os.WriteFile(certFile, append(leaf, leaf[:100]...), 0o600)) // cut inside its intermediate
 	expect(4)
+
+	renew := func(curve elliptic.Curve, serial int64) {
+		private, err := ecdsa.GenerateKey(curve, rand.Reader)
+		check(t, err)
+		writePairOf(t, private, certFile, keyFile, serial)
+	}
+	renew(elliptic.P384(), 6)
+	expect(6)
+	renew(elliptic.P224(), 7) // with which TLS does not sign
+	expect(6)
 }

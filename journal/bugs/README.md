@@ -94,6 +94,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A harmless view slowed every statement](harmless-view-slows-every-statement.md)
 - [Status said "Healthy" just after writes were refused for room](healthy-after-a-refusal-for-room.md)
 - [Status said "Healthy" before a move out of a zone was over](healthy-before-a-move-out-of-a-zone-is-over.md)
+- [A renewal took a key that TLS cannot use](renewal-takes-a-key-that-tls-cannot-use.md)
 - [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
 - [An upload failed for good above 78 GiB, or if the store was slow to complete it](huge-or-slow-upload-fails-for-good.md)
 - [Memory that a node had given back still took the place of its page cache](hollow-huge-pages-take-the-page-cache.md)
