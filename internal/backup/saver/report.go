@@ -71,6 +71,8 @@ type Report struct {
 	Drills int
 	// Unverified counts those that have yet to be read back since [Saver.Verify]. All deleted ones count as one.
 	Unverified int
+	// Reserved says that it keeps changes for a leader that may not have saved them.
+	Reserved bool
 	// Stalled says that it cannot use the archive now.
 	Stalled  bool
 	Problems []Problem
@@ -184,7 +186,7 @@ func (s *Saver) Report(ctx context.Context) Report {
 		}
 		return true
 	})
-	r := Report{Revisions: map[uint64]uint64{}}
+	r := Report{Revisions: map[uint64]uint64{}, Reserved: s.Archive() != nil && s.reserve.Size() > 0}
 	s.reportRemains(&r)
 	if s.Archive() == nil {
 		for _, replica := range s.o.Source.Replicas() {

@@ -77,8 +77,8 @@ func checkNothingWaits(ctx context.Context, b *Backup) error {
 		return nil
 	}
 	failed := b.tellAll(ctx, callVacate)
-	s := b.Status(ctx) // which also counts what only followers have kept
-	if s.State == saver.Conflict || failed == nil && !(s.Stalled && s.Lag > savePatience.Seconds()) {
+	s := b.Status(ctx)
+	if s.State == saver.Conflict || failed == nil && !(s.Stalled && s.reserved) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)

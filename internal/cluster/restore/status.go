@@ -49,6 +49,8 @@ type Status struct {
 	Stalled bool `json:"stalled"`
 	// Problems are why it is not ok, the worst first.
 	Problems []saver.Problem `json:"problems"`
+
+	reserved bool // see [saver.Report]
 }
 
 // An inquiry asks for a node's report, and tells it of the caller's topology.
@@ -172,7 +174,7 @@ func (b *Backup) Status(ctx context.Context) Status {
 		r := reports[node]
 		s.Lag = max(s.Lag, math.Ceil(r.Lag.Seconds()*1000)/1000)
 		s.Behind, s.Gaps, s.Bytes = s.Behind+r.Behind, s.Gaps+r.Gaps, s.Bytes+r.Bytes
-		s.Drills += r.Drills
+		s.Drills, s.reserved = s.Drills+r.Drills, s.reserved || r.Reserved
 		s.Unverified, s.Stalled = s.Unverified+r.Unverified, s.Stalled || r.Stalled
 		for _, p := range r.Problems {
 			s.Problems = append(s.Problems, saver.Problem{State: p.State, Message: node + ": " + p.Message})
