@@ -76,10 +76,11 @@ func (b backups) save(r *http.Request, name string) error {
 	return errors.New("not in the backup yet, so a recovery would undo it until `flotilla backup status` is ok again")
 }
 
-// saveCatalog has its say in an endpoint of the migrations, if that decides where one runs.
+// saveCatalog has its say in an endpoint of the migrations, if that decides where one runs. A submission is left to
+// the next list, since a folder would otherwise have all of them saved again for each file.
 func (b backups) saveCatalog(pattern string, serve Endpoint) Endpoint {
 	if b.Backup == nil || !slices.Contains([]string{
-		"POST /v1/migrations", "POST /v1/migrations/{name}/resume", "DELETE /v1/migrations/{name}",
+		"POST /v1/migrations/{name}/resume", "DELETE /v1/migrations/{name}",
 		"PUT /v1/databases/{database}/hold", "DELETE /v1/databases/{database}/hold",
 	}, pattern) {
 		return serve

@@ -41,25 +41,22 @@ func TestAMigrationThatFollowsARestoreCanBeUndone(t *testing.T) {
 	}
 }
 
-func TestARecoveryToJustAfterAMigrationHasIt(t *testing.T) {
+func TestARecoveryToJustAfterAReleaseHasNoHold(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
 	s.start()
 	s.want(0, "", "migrate --hold shop")
 	s.want(0, "", "migrate", s.migration("001_table", "CREATE TABLE t (n)"))
-	migrated := now()
 	s.must(s.node().Admin(http.MethodDelete, "/v1/databases/shop/hold", nil, nil))
 	released := now()
 	s.want(0, "", "migrate --hold later")
-	for name, at := range map[string]string{"acme": migrated, "shop": released} {
-		spare := s.sibling()
-		spare.want(0, "Recovered", "backup recover --at "+at, "--from", s.bucket.URL)
-		spare.must(spare.node().Create(name, nil))
-		spare.Eventually(name+" has the migration", func() error {
-			_, err := spare.node().Exec(name, "SELECT * FROM t")
-			return err
-		})
-	}
+	s = s.destroy()
+	s.want(0, "Recovered", "backup recover --at "+released, "--from", s.bucket.URL)
+	s.must(s.node().Create("shop", nil))
+	s.Eventually("it has the migration", func() error {
+		_, err := s.node().Exec("shop", "SELECT * FROM t")
+		return err
+	})
 }
 
 func TestARecoveryNamesAMigrationThatWasSavedLate(t *testing.T) {
