@@ -179,12 +179,14 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Stopping or moving the backup during an outage deleted the unsaved history](replacing-an-archive-drops-the-spool.md)
 - [After two restores, replicas differed unnoticed, and the last copy of a write was destroyed](replicas-differ-unnoticed-after-two-restores.md)
 - [The backup confused databases that had had the same name](rescue-deletes-a-live-namesake.md)
+- [A rescue refused a database that had just moved, and that only the backup had](rescue-ignores-the-backup-of-a-moved-database.md)
 - [A rescue dropped the databases that only the backup had](rescue-of-a-lost-cell-ignores-the-backup.md)
 - [A rescue dropped all that the backup had, for one damaged pack](rescue-passes-over-a-backup-with-one-bad-pack.md)
 - [A rescue passed over a damaged copy that had got further, and did not say so](rescue-passes-over-a-damaged-copy-in-silence.md)
 - [A rescue told of a further, damaged copy only when it had passed over it](rescue-only-warns-of-a-further-copy.md)
 - [A rescue passed over two copies with every write, because their disks were marked as forked](rescue-prefers-a-stale-replica-to-its-own-history.md)
 - [A rescue returned to a history that had been given up, or obeyed its deletions](rescue-prefers-an-abandoned-history.md)
+- [A rescue revoked tokens without a word](rescue-revokes-tokens-without-a-word.md)
 - [No database could be rescued while a node of another cell was down](rescue-waits-for-an-unrelated-node.md)
 - [A restart with a slow clock ended the cluster's backup](restart-with-a-slow-clock-ends-the-backup.md)
 - [A whole cell that restarted without the root refused sign-ups](restarted-cell-refuses-sign-ups.md)

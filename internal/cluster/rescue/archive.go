@@ -12,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/format"
@@ -129,10 +130,29 @@ func (r *rescue) withSaved(ctx context.Context, s topology.Shard, listed []direc
 
 // fencesAllOf reports whether the rescue gives up every replica that a group may still have. A disk that has only
 // been unmounted could return and serve, unless some copy names it or its node is lost.
-func (r *rescue) fencesAllOf(p *target) bool {
-	return p.Config != nil || !slices.ContainsFunc(p.Nodes, func(node string) bool {
-		return !slices.Contains(r.lost, node) && !r.members.View().GivenUp(node)
+//
+// After a move, the directory may still name nodes that the group has left. One that answers with its only disk
+// has nothing to return with. Unless most of those named are lost, the group may be anywhere, so that must hold for all nodes.
+func (r *rescue) fencesAllOf(ctx context.Context, p *target) bool {
+	v := r.members.View()
+	lost := func(node string) bool { return slices.Contains(r.lost, node) || v.GivenUp(node) }
+	left := slices.DeleteFunc(slices.Clone(p.Nodes), lost)
+	switch {
+	case p.Config != nil || len(left) == 0:
+		return true
+	case r.savedOf == nil || len(r.lost) == 0 && len(left) == len(p.Nodes):
+		return false
+	case 2*len(left) >= len(p.Nodes):
+		left = slices.DeleteFunc(topology.Names(v.Members()), lost)
+	}
+	r.disksAsked.Do(func() {
+		r.disks = r.groups.Inventory(v, remote.Selection{Lost: r.roll.Answering()}) // which only lists their identities
+		r.disks.Ask(ctx, r.roll.Answering())
 	})
+	return topology.SameSet(r.disks.Answering(), r.roll.Answering()) && len(r.roll.Silent(left)) == 0 &&
+		!slices.ContainsFunc(r.disks.Identities, func(id topology.Identity) bool {
+			return slices.Contains(left, id.Node) && !r.answers(id) && !v.Disowns(id)
+		})
 }
 
 // foundWithoutCopy makes a tenant's successor from the backup alone.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,9 @@ type rescue struct {
 	withoutDamaged bool
 	// roll is the inventory of the system databases, for which every member was asked.
 	roll *remote.Inventory
+	// disks has the identities that the nodes of the roll have ever had, once they are needed.
+	disks      *remote.Inventory
+	disksAsked sync.Once
 	// rolledAt is when the roll was begun, or last found to be true.
 	rolledAt time.Time
 	// missing are the identities that it goes on without.

@@ -87,7 +87,7 @@ func (r *rescue) succeedTenant(ctx context.Context, p *target, sources []source)
 		for _, s := range sources {
 			e.NotBefore = max(e.NotBefore, s.Config.Settings.NotBefore)
 		}
-		e.NotBefore, e.Rescues = r.groups.NextEpoch(e.NotBefore), rescues
+		e.NotBefore, e.Rescues, p.revoked = r.groups.NextEpoch(e.NotBefore), rescues, true
 		r.Log.Warn("revoking the tokens of a database that is being rescued, since the directory "+
 			"cannot tell which were revoked", "database", p.name)
 	}

@@ -87,7 +87,8 @@ type world struct {
 type machine struct {
 	name, address string
 	zone          string
-	side          int // of a cut in the network
+	side          int      // of a cut in the network
+	earlier       []uint64 // other disks of it that its peers know
 	changed       time.Time
 	process       *process // nil while it is down
 	last          *process
