@@ -146,7 +146,7 @@ func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 		if m.Learner && working[m.Replica] {
 			level = m
 		}
-		if !m.Learner && !g.wants(m.Node) && (spare == nil || !working[m.Replica]) {
+		if !m.Learner && !g.wants(m.Node) && (spare == nil || !working[m.Replica] || working[spare.Replica] && !m.takesEntries(g.now())) {
 			spare = m
 		}
 	})

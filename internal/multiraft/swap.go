@@ -20,7 +20,7 @@ import (
 // swapPatience is how long an outgoing leader tries to hand over, before it leaves the others to elect.
 const swapPatience = 2 * transferPatience
 
-// awayFor is how long a move waits for all its newcomers while a voter is away. Its zone may be failing, and a
+// awayFor is how long a move waits for all its newcomers while a voter is away, hung or full. Its zone may be failing, and a
 // newcomer there be about to go too.
 const awayFor = 10 * time.Second
 
@@ -49,12 +49,7 @@ func (l *leader) planSwap(next *Config, working map[uint64]bool) (ready, wait bo
 			newcomers, level = newcomers+1, level+bit(works)
 		}
 	}
-	whole := !g.members.any(func(m *member) bool {
-		return !m.Learner && (m.damaged || !m.reachable() && g.now()-m.peer.ViewSince() > awayFor)
-	})
-	if whole && g.members.any(func(m *member) bool { return !m.Learner && !m.reachable() }) {
-		g.sched.remind(catchup.OfferEvery)
-	}
+	whole := l.hasAllVoters()
 	if newcomers == 0 || level < newcomers || 2*atWork <= len(g.config.Want) {
 		l.swap.levelAt = 0
 		return false, newcomers > 0 && whole
@@ -71,6 +66,28 @@ func (l *leader) planSwap(next *Config, working map[uint64]bool) (ready, wait bo
 		}
 	}
 	return true, false
+}
+
+// hasAllVoters reports whether none is damaged, or has taken no entries for awayFor.
+func (l *leader) hasAllVoters() bool {
+	g, whole := l.g, true
+	for i := range g.members {
+		m := &g.members[i]
+		if m.Learner {
+			continue
+		}
+		if whole = whole && !m.damaged; m.takesEntries(g.now()) {
+			m.idleSince = 0
+			continue
+		}
+		if m.idleSince = cmp.Or(m.idleSince, g.now()); g.now()-m.idleSince > awayFor ||
+			!m.reachable() && g.now()-m.peer.ViewSince() > awayFor {
+			whole = false
+		} else {
+			g.sched.remind(catchup.OfferEvery)
+		}
+	}
+	return whole
 }
 
 // beginSwap proposes what planSwap has made.

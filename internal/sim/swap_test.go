@@ -50,6 +50,25 @@ func TestNoNewcomerIsPromotedAsItsZoneFails(t *testing.T) {
 	}
 }
 
+// One newcomer gets nowhere, so there will be no swap. The other can still take the place of a voter that logs nothing.
+func TestAMoveDoesNotWaitForASwapBesideAHungVoter(t *testing.T) {
+	eachTake(t, func(seed uint64) {
+		if err := cell(seed, 6, false).enact(func(s *scene) {
+			e, f := s.nodes[4], s.nodes[5]
+			s.link(s.a, e).drops = containing("filePiece")
+			s.move(s.a, s.a, e, f)
+			s.run(3 * time.Second)
+			s.c.stalled = true
+			s.begin(s.a, s.db, call{write: true})
+			s.run(30 * time.Second)
+			s.b.crash(false)
+			s.check(s.written(s.db), "two sound replicas that are level take no write")
+		}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	})
+}
+
 func TestAChangeOfSettingsWaitsForASwap(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.move(s.a, s.a, s.b, s.d)
