@@ -255,6 +255,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A browser's own repeat applied a write twice](web-client-applies-one-write-twice.md)
 - [With all its databases busy, an overloaded node mostly collected garbage](wide-overload-ends-in-collecting-garbage.md)
 - [The loss of a zone during a move stopped the databases that were moving](zone-loss-during-a-move-stops-databases.md)
+- [A move waited for all its newcomers beside a voter whose disk hung](swap-waits-beside-a-hung-voter.md)
+- [A move or a rebuild waited for ever for a node whose disk hung or had filled](move-waits-for-a-hung-or-full-node.md)
 
 **Fixed in 0.1.0**
 

@@ -21,6 +21,8 @@ type Node struct {
 	Leaving bool
 	// Shy means that it should not be handed leadership: it is stopping, slow or partly cut off.
 	Shy bool
+	// Stuck means that no new replica gets anywhere on it: its disk hangs, or takes no writes for want of room.
+	Stuck bool
 	// Provisional means that some database still counts on another disk of this node. The present one
 	// may be a directory under the mount point, and then goes away when that disk returns.
 	Provisional bool

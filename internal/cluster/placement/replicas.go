@@ -111,8 +111,8 @@ func up(nodes []*Node) (n int) {
 
 // mend returns better nodes for a group that breaks a rule, or nil.
 func (v *View) mend(g *Group) []*Node {
-	// A node that died before it got its replica is not worth waiting for.
-	lost := func(n *Node) bool { return n.Leaving || !n.Up && !slices.Contains(g.Voters, n) }
+	// A node that died or got stuck before it had its replica is not worth waiting for.
+	lost := func(n *Node) bool { return n.Leaving || (!n.Up || n.Stuck) && !slices.Contains(g.Voters, n) }
 	if len(g.Want) != v.copies(g) && !g.Moving || slices.ContainsFunc(g.Want, lost) {
 		return v.replace(g, lost)
 	}
@@ -163,13 +163,13 @@ func (v *View) replace(g *Group, unwanted func(*Node) bool) []*Node {
 		return want[:copies]
 	}
 	for len(want) < copies {
-		fit := func(n *Node) bool { return n.usable() && g.hasRoom(n) }
+		fit := func(n *Node) bool { return n.usable() && g.hasRoom(n) && (!n.Stuck || slices.Contains(g.Voters, n)) }
 		to := best(v.Cell, want, g.Stays, func(n *Node) bool { return fit(n) && !n.endangers(want, copies) })
 		if to == nil {
 			to = best(v.Cell, want, g.Stays, fit) // a replica that may go away is better than none
 		}
 		if to == nil {
-			if best(v.Cell, want, g.Stays, (*Node).usable) != nil {
+			if best(v.Cell, want, g.Stays, func(n *Node) bool { return n.usable() && !g.hasRoom(n) }) != nil {
 				v.NoRoom++
 			}
 			break
@@ -203,7 +203,7 @@ func (v *View) away(g *Group) bool { return g.Home != 0 && g.Home != v.Self.Cell
 
 // fits reports whether n may take a replica of g that could also stay where it is.
 func (v *View) fits(g *Group, n *Node) bool {
-	return n.usable() && n.Disk == DiskRoomy && n.Room > 2*g.Size
+	return n.usable() && !n.Stuck && n.Disk == DiskRoomy && n.Room > 2*g.Size
 }
 
 func (v *View) count(from, to []*Node, weight float64) {

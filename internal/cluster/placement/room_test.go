@@ -42,6 +42,21 @@ func TestRepairPlansNoMoreThanFits(t *testing.T) {
 	}
 }
 
+func TestAMoveGivesUpANodeThatCannotTakeItsReplica(t *testing.T) {
+	for _, c := range []struct{ stuck, want string }{{"", ""}, {"b", ""}, {"d", "abe"}, {"de", ""}} {
+		cell := cellWithRoom(1<<30, 1<<30, 0, 1<<30, 1<<30)
+		cell[2].Up, cell[2].Leaving = false, true
+		for _, n := range cell {
+			n.Stuck = strings.Contains(c.stuck, n.Name)
+		}
+		v := &View{Self: cell[0], Cell: cell, Replicas: 3, Rand: rand.New(rand.NewPCG(1, 1))}
+		g := &Group{Want: []*Node{cell[0], cell[1], cell[3]}, Voters: cell[:3], Size: 1 << 20, Moving: true}
+		if got := strings.Join(Names(v.mend(g)), ""); got != c.want {
+			t.Errorf("with %q stuck, a rebuild on d is sent to %q, not %q", c.stuck, got, c.want)
+		}
+	}
+}
+
 func TestShortfall(t *testing.T) {
 	share := func(nodes string, bytes int64) Share { return Share{strings.Split(nodes, ""), bytes} }
 	for _, c := range []struct {

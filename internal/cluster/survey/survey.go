@@ -173,7 +173,7 @@ func CellOf(v *members.View, cell int, reports map[string]*Report) []*placement.
 			if r.Stats.DiskFull {
 				n.Disk = placement.DiskFull
 			}
-			n.Provisional = r.Displaces(reports)
+			n.Provisional, n.Stuck = r.Displaces(reports), r.Stats.DiskFull || r.Stats.DiskHung
 			n.Leaders, n.Load = float64(r.Leaders), r.Stats.Load*(1+r.Penalty)
 		}
 		nodes = append(nodes, n)

@@ -50,6 +50,9 @@ func (w *Writer) Stuck() bool { return w.health.Stuck(w.loop.Now(), w.short()) }
 // Stalled is [health.Disk.Stalled].
 func (w *Writer) Stalled() bool { return w.health.Stalled(w.loop.Now(), w.wait()) }
 
+// Hung reports whether a sync has taken so long that no new replica should wait for this disk.
+func (w *Writer) Hung() bool { return w.wait() > 10*time.Second }
+
 // OutdoneBy reports whether a peer with a sound disk would do better than this node. says and
 // syncedAt describe the peer. While this disk hangs, only a sync is proof: a disk with nothing to
 // write cannot know that it would hang too.
