@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by.** The fixer of [the older file alone](stop-exits-0-beside-an-older-file-alone.md), from the code.
 
-**How it showed.** In the simulator. An older file was copied over a replica's, and the manifest over itself. The next stop was clean, and the file lacked a write.
+**How it showed.** In the simulator, and with `touch` on real nodes. An older file was copied over a replica's, and the manifest over itself. The next stop was clean, and the file lacked a write.
 
 **Cause.** Any manifest that was written later than its file vouched for it, whoever had written it. A stop also passed over the files that were open, whose stores took every change for their own.
 
