@@ -48,6 +48,9 @@ func sumContents(ctx context.Context, file sqlite.Source) (string, error) {
 	defer context.AfterFunc(ctx, conn.Interrupt)()
 	db, sum := conn.Schema(), sha256.New()
 	objects, err := db.Objects()
+	for _, pragma := range []string{"user_version", "application_id", "encoding"} {
+		err = cmp.Or(err, db.Query("PRAGMA "+pragma, func(row result.Row) { fmt.Fprintln(sum, row.Column(0)) }))
+	}
 	for _, o := range objects {
 		if err != nil || sqltext.IsReserved(o.Table) {
 			continue

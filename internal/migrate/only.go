@@ -116,8 +116,7 @@ func (db chosenDatabase) lacks(id int64) bool {
 }
 
 // chosen returns those of the chosen databases that still exist.
-func (m *Migrator) chosen(ctx context.Context, c *catalog, h history) (all []chosenDatabase, _ error) {
-	choice, err := m.choice(ctx, h)
+func (m *Migrator) chosen(ctx context.Context, c *catalog, h history, choice choice) (all []chosenDatabase, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(choice)) {
 		entry, err := m.find(ctx, name)
 		if errors.Is(err, cluster.ErrNotFound) {
@@ -131,13 +130,17 @@ func (m *Migrator) chosen(ctx context.Context, c *catalog, h history) (all []cho
 		}
 		all = append(all, chosenDatabase{entry, choice[name], due})
 	}
-	return all, err
+	return all, nil
 }
 
 // visitChosen takes each chosen database as far as it was chosen to go.
 func (m *Migrator) visitChosen(ctx context.Context, c *catalog) error {
 	all, err := within(ctx, func(ctx context.Context) ([]chosenDatabase, error) {
-		return m.chosen(ctx, c, c.history)
+		choice, err := m.choice(ctx, c.history)
+		if err != nil {
+			return nil, err
+		}
+		return m.chosen(ctx, c, c.history, choice)
 	})
 	behind := map[int][]directory.Entry{} // by the length of what is due
 	for _, db := range all {
@@ -153,14 +156,22 @@ func (m *Migrator) visitChosen(ctx context.Context, c *catalog) error {
 
 // countChosen completes the statuses of h. A migration is running until it has reached its choice.
 func (m *Migrator) countChosen(ctx context.Context, c *catalog, h history, statuses []Status) error {
-	all, err := m.chosen(ctx, c, h)
+	choice, err := m.choice(ctx, h)
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Concat(slices.Collect(maps.Values(choice))...) {
+		if i := h.indexOfID(id); i >= 0 && statuses[i].refusedBy == 0 {
+			statuses[i].Replaceable = false // no failure has paused it
+		}
+	}
+	all, err := m.chosen(ctx, c, h, choice)
 	for _, db := range all {
 		for i, r := range h {
 			if r.stage != paused || !slices.Contains(db.chosenFor, r.id) {
 				continue
 			}
 			s := &statuses[i]
-			s.Replaceable = s.Replaceable && s.refusedBy > 0
 			if s.Only++; db.Schema.Migrated >= r.id {
 				s.OnlyDone++
 			} else if db.lacks(r.id) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 func TestChosenDatabasesGetAMigrationThatWaitsBehindAPause(t *testing.T) {
@@ -64,4 +65,15 @@ func TestAFileIsDueWhatItsNameWasChosenFor(t *testing.T) {
 	must(0, f.Withdraw(ctx, "1"))
 	must(0, f.submit("2", insert))
 	expect("globex", "2") // which is on trial
+}
+
+func TestAMigrationOutlastsItsOnlyCanary(t *testing.T) {
+	f, ctx := startFleet(t), t.Context()
+	f.create("acme", table)
+	must(0, f.Submit(ctx, Submission{Migration: Migration{"1", insert}}, "acme"))
+	must(f.Root(ctx, hrana.SQL(`UPDATE chosen SET database = 'deleted'`)))
+	must(0, f.submit("2", insert))
+	if c := must(f.store.read(ctx)); c.index("1") < 0 {
+		t.Error("the next one has replaced it")
+	}
 }

@@ -15,25 +15,29 @@ func (c *Conn) LimitSize(size int64) error {
 	}
 	pages := min(max(size/c.pageSize, 1), math.MaxInt32)
 	c.sizeLimit = fmt.Sprintf("PRAGMA max_page_count = %d", pages)
-	c.limited = limitedSize{size, uint64(c.c.rollbacks)}
+	c.limited = limitedSize{size, c.main.source.Size(), uint64(c.c.rollbacks)}
 	return c.configureWith(c.sizeLimit)
 }
 
-// A limitedSize is what LimitSize was given, and the connection's count of rollbacks when SQLite was last told.
+// A limitedSize is what LimitSize was given, and the file's size and the count of rollbacks when SQLite was last told.
 type limitedSize struct {
-	bytes     int64
-	rollbacks uint64
+	bytes, file int64
+	rollbacks   uint64
 }
 
-// renew comes before a write. A rollback raises SQLite's limit to the size of the file, which may go on beyond its
-// database with what a large write has staged.
+// renew comes before a write. SQLite takes no limit below the database's size, which may have shrunk since. And a
+// rollback raises it to the size of the file, which may go on beyond its database with what a large write has staged.
 func (l *limitedSize) renew(c *Conn) error {
-	now := uint64(c.c.rollbacks)
-	if l.rollbacks != now && c.sizeLimit != "" && c.main.source.Size() > l.bytes {
+	rollbacks := uint64(c.c.rollbacks)
+	if c.sizeLimit == "" || l.rollbacks == rollbacks && l.file <= l.bytes {
+		return nil
+	}
+	file := c.main.source.Size()
+	if l.rollbacks != rollbacks && file > l.bytes || l.file > max(file, l.bytes) {
 		if err := c.runAll(c.sizeLimit); err != nil {
 			return err
 		}
 	}
-	l.rollbacks = now
+	l.file, l.rollbacks = file, rollbacks
 	return nil
 }

@@ -250,6 +250,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [An unusable certificate replaced a good one](unusable-certificate-replaces-a-good-one.md)
 - [An index that the upgrade could not repair went on answering](upgrade-serves-an-index-that-it-cannot-repair.md)
 - [Usage missed rows, and did not say so](usage-misses-committed-rows.md)
+- [A database that was vacuumed under a lowered limit grew past it again](vacuumed-database-regrows-past-its-limit.md)
 - [A value that spelled a shadow table was refused beside USING](value-beside-using-is-refused.md)
 - [After a move between cells, a verification passed a database that could not be restored](verify-skips-the-former-cells-packs.md)
 - [A browser's own repeat applied a write twice](web-client-applies-one-write-twice.md)

@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** A correction needed a refusal in the directory, which no backup keeps.
 
-**Fix.** The pause is enough, unless `--only` made it. The list of the trial's databases still shows that none has the file.
+**Fix.** The pause is enough, unless `--only` made it. A first version forgot that once the chosen databases were deleted, as its tester found. The list of the trial's databases still shows that none has the file.
 
-**Test.** `cli.TestAMistakeAboutADatabasesPastRunsNoMigrationTwice`.
+**Test.** `cli.TestAMistakeAboutADatabasesPastRunsNoMigrationTwice` and `migrate.TestAMigrationOutlastsItsOnlyCanary`.
 
 **Found by.** A fixer of backup, as a lead.

@@ -169,6 +169,9 @@ func TestAnImportWithItsPastCanBeRepeated(t *testing.T) {
 	o.want(0, line("db import --applied-through 1 acme", file))
 	o.want(0, line("db import --applied-through 1 acme", file), "already holds")
 	o.want(1, line("db import --applied-through none acme", file), "differs")
+	stock(t, file, "PRAGMA user_version = 7")
+	o.want(1, line("db import --applied-through 1 acme", file), "differs")
+	stock(t, file, "PRAGMA user_version = 0")
 	o.want(0, line("sql acme", "UPDATE t SET amount = 2.5"))
 	o.want(1, line("db import --applied-through 1 acme", file), "differs")
 }
