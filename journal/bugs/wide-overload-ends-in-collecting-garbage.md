@@ -12,6 +12,6 @@ Status: fixed
 
 **Test.** `node.TestGarbageGetsTheMemoryThatIsFree`, `TestTheRuntimesOverheadNeverTakesAllRoomFromGarbage`. One node with 6,000 small databases was offered 12,000 writes a second for five minutes, on a busy machine.
 At the end it collected every 7 s, and it was marking for 13% of its worst 10 s. In the case that first showed it, that share fell from 22% to 10%.
-Five such nodes [still did not recover](../measurements/wide-overload.md) from ten minutes of overload.
+Five such nodes still broke down, [for other reasons](../measurements/wide-overload.md).
 
 **Cost.** An overloaded node takes up to some 500 MiB more, which the page cache loses. That one had 1.6 GiB.
