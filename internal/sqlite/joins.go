@@ -31,41 +31,23 @@ func mentions(sql []byte, test func(name string) bool) (names []string) {
 // afterTables are words that no list of tables goes on after. SQLite takes none of them for a name.
 var afterTables = strings.Fields("SELECT VALUES WHERE GROUP ORDER LIMIT SET")
 
-// joinable is like mentions, for the words that stand where a stored table of a join can.
+// joinable is like mentions, for the words that stand where a table of a join can.
 func joinable(sql []byte, test func(name string) bool) (names []string) {
-	type level struct { // an open parenthesis
-		listing bool // a comma leads to a table
-		with    bool // or to a common table expression
-		common  int  // how many of those were in scope before it
-	}
-	var common []string
-	table, qualified, mayBeQuery, levels := false, false, true, []level{{}}
+	table, listing := false, []bool{false} // for each open parenthesis, whether a comma leads to a table
 	for w := sqltext.Words(sql); len(w) > 0; {
-		l, wasQualified, startsQuery := &levels[len(levels)-1], qualified, mayBeQuery
-		qualified, mayBeQuery = w[0] == '.', false
-		switch {
-		case startsQuery && w.Take("WITH"), l.with && w.TakeByte(','):
-			var name string
-			if name, l.with = commonTable(w); l.with && test(name) && len(common) < maxCommon {
-				common = append(common, sqltext.Upper(name))
-			}
-			table = l.listing
+		switch depth := len(listing) - 1; {
 		case w.Take("FROM") || w.Take("JOIN"):
-			table, l.listing, l.with = true, true, false
+			table, listing[depth] = true, true
 		case slices.ContainsFunc(afterTables, w.Take):
-			table, l.listing, l.with = false, false, false
-		case w.Take("RETURNING") || w.TakeByte(';'):
-			table, l.with, common = false, false, nil
+			table, listing[depth] = false, false
 		case w.TakeByte('('):
-			levels, mayBeQuery = append(levels, level{listing: table, common: len(common)}), true
+			listing = append(listing, table)
 		case w.TakeByte(')'):
-			table, common, levels = false, common[:min(l.common, len(common))], levels[:max(len(levels)-1, 1)]
+			table, listing = false, listing[:max(depth, 1)]
 		case w.TakeByte(',') || w.TakeByte('.'):
-			table = l.listing
-		case w.Take("AS"):
-			table, mayBeQuery = false, true
+			table = listing[depth]
 		default:
-			if name := w.Name(); table && test(name) && (wasQualified || !slices.Contains(common, sqltext.Upper(name))) {
+			if name := w.Name(); table && test(name) {
 				names = append(names, sqltext.Upper(name))
 			}
 			table = false
@@ -73,26 +55,6 @@ func joinable(sql []byte, test func(name string) bool) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
-}
-
-// maxCommon keeps joinable's work linear.
-const maxCommon = 64
-
-// commonTable returns the name of the common table expression with which w starts, if it does.
-func commonTable(w sqltext.Words) (name string, ok bool) {
-	w.Take("RECURSIVE")
-	if name = w.Name(); w.TakeByte('(') {
-		for more := true; more; more = w.TakeByte(',') {
-			w.Next()
-		}
-		if !w.TakeByte(')') {
-			return "", false
-		}
-	}
-	ok = w.Take("AS")
-	w.Take("NOT")
-	w.Take("MATERIALIZED")
-	return name, ok && w.TakeByte('(') && slices.ContainsFunc([]string{"SELECT", "VALUES", "WITH"}, w.Take)
 }
 
 // joinedByName returns the tables that SQL may join by name, and that by their own names may have hidden columns.

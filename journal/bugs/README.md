@@ -9,6 +9,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A clone of an idle cluster can end the original's tokens in a recovery](clone-of-an-idle-cluster-ends-its-tokens.md)
 - [A former archive that the nodes cannot write to misses later revocations](closed-former-bucket-warns-on-every-revocation.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
+- [Beside `USING`, a common table expression is refused for its name](common-table-is-taken-for-a-hidden-one.md)
 - [A crash loses the last seconds of usage](crash-loses-usage.md)
 - [A cursor of many steps is refused long before its 8 GiB](cursor-of-many-steps-ends-at-32-mib.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
@@ -58,7 +59,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [COMMIT went on without a call that the node could not read](commit-after-a-failed-call-commits-half.md)
 - [COMMIT and ROLLBACK answered for another transaction](commit-answers-for-the-transaction-before.md)
 - [After a rescue or a new secret, the repeat of a `COMMIT` that had committed got HTTP 400](committed-transaction-gets-400-after-a-rescue.md)
-- [Beside `USING`, a common table expression was refused for its name](common-table-is-taken-for-a-hidden-one.md)
 - [The serverless client's later writes joined a script that lacked its COMMIT](compat-script-without-commit-swallows-later-writes.md)
 - [`node confirm` admitted a directory that the node knew to be a copy](confirmed-old-disk-loses-writes.md)
 - [The console acted twice, or on something else than it showed](console-applies-one-write-twice.md)

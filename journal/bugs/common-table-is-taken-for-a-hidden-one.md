@@ -1,12 +1,12 @@
-# Beside `USING`, a common table expression was refused for its name
+# Beside `USING`, a common table expression is refused for its name
 
-Status: fixed
+Status: open
 
-**How it showed.** `WITH f_data AS (...)` and a join with `USING` got `SQLITE_AUTH` if `f` was a full-text table.
+**How it showed.** `WITH f_data AS (...)` and a join with `USING` get `SQLITE_AUTH` if `f` is a full-text table.
 
-**Cause.** The guard went by names alone.
+**Cause.** The guard goes by names, since SQLite does not tell it which table such a join reads.
 
-**Fix.** It follows the scope of each `WITH`. A name with its schema is always the table.
+**What was tried.** To follow the scope of each `WITH`. Its tester then read deleted rows: SQLite leaves the `LIMIT` of some compound queries outside their `WITH`. So that was undone, since any wrong guess at a scope is a leak.
 
 **Test.** `sqlite.TestACommonTableExpressionMayHaveAHiddenTablesName`.
 
