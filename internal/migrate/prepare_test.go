@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
@@ -52,10 +56,19 @@ func TestAMigrationInAFileHasItsLimitOfTime(t *testing.T) {
 	f.work()
 	file := must(disk.NewTemp(t.TempDir()))
 	defer file.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*database.DefaultMaxCallTime)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
+	runtime.LockOSThread() // the limit is on the thread's CPU time
+	defer runtime.UnlockOSThread()
+	var before, after unix.Rusage
+	must(0, unix.Getrusage(unix.RUSAGE_THREAD, &before))
 	if err := f.Prepare(ctx, "acme", func() (*disk.Temp, error) { return file, nil }, io.Discard, ""); err != nil {
 		t.Errorf("it is to be created all the same: %v", err)
+	}
+	must(0, unix.Getrusage(unix.RUSAGE_THREAD, &after))
+	worked := time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+	if limit := database.DefaultMaxCallTime; worked < limit/2 || worked > 3*limit {
+		t.Errorf("it has worked for %v, with a limit of %v", worked, limit)
 	}
 }
 
