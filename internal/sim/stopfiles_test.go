@@ -10,6 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // stopTruthfully stops a node. If it calls its files complete, they must be.
@@ -89,12 +90,14 @@ func (s *scene) putFileBack(old *disk.Mem) {
 }
 
 // expectNoOldFile stops c, which must not leave that file under its name and call the stop clean.
-func (s *scene) expectNoOldFile() {
+func (s *scene) expectNoOldFile() { s.expect(s.stopBesideAnOldFile(), nil) }
+
+func (s *scene) stopBesideAnOldFile() error {
 	engine := s.c.process.engine
 	s.shutDown(s.c)
 	s.until("the stop", func() bool { return s.c.process == nil })
 	named := slices.ContainsFunc(s.c.files(s.db.dir()), func(name string) bool { return strings.HasSuffix(name, ".db") })
-	s.check(engine.Unfinished() != nil || !named || s.plainFile(s.c) == s.db.tip, "the stop is clean, and the file lacks a write")
+	return breach(engine.Unfinished() == nil && named && s.plainFile(s.c) != s.db.tip, "the stop is clean, and the file lacks a write")
 }
 
 func TestStopBesideAFileThatWasPutBackAlone(t *testing.T) {
@@ -131,6 +134,18 @@ func TestStopBesideAFileThatWasPutBackBeforeItsManifestWasCopied(t *testing.T) {
 		s.run(10 * time.Second)
 		s.expectNoOldFile()
 	})
+}
+
+func TestStopBesideADormantFileThatWasPutBack(t *testing.T) {
+	knownbug.Expect(t, "stop-passes-over-a-dormant-file", firstBreach(t, func(s *scene) error {
+		old := s.stopCTwice()
+		s.limits.Loaded = -1
+		s.c.boot()
+		s.run(time.Minute)
+		s.check(s.c.stats().Dormant > 0, "the replica is still loaded")
+		s.putFileBack(old)
+		return s.stopBesideAnOldFile()
+	}))
 }
 
 func TestStopBesideAFileThatWasPutBackLeavesNoOldFile(t *testing.T) {

@@ -37,6 +37,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
 - [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
+- [A stop exits 0 if an idle `NAME.db` was overwritten while its node ran](stop-passes-over-a-dormant-file.md)
 - [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)

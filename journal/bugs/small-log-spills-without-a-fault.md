@@ -13,5 +13,6 @@ fallen behind with a full log: it needs room for the entries that would tell it 
 **What was tried.** Waiting for the large writes too kept the log at 18 MiB under those of 3 MB. But it had small writes refused behind a large one, in 6 of 100 runs of
 `sim.TestALargeWriteHoldsUpNoSmallOnesWhileAFollowerIsOutrun`, and in none without. A follower that never spilled would hold up all the other databases on its node.
 Telling followers at once of a large write's commit left the test failing in ten takes of ten. Probably several such writes are under way side by side there, so each is half written while the others go round the log.
+Telling them at once, and also waiting until the log is tight, left it failing in thirty takes of thirty.
 
 **Test.** `sim.TestLargeWritesAreNotSpilledWithoutAFault`, which is expected to fail, shows the first case.
