@@ -21,6 +21,9 @@ const regroupsAtOnce = 4
 // lateAfter is the age of a pack whose node an erasure may have taken for dead, and so not waited for.
 const lateAfter = 2 * time.Second
 
+// erasedLasts is how long uploads that succeed share a listing of erasures. With one each, a slow store would never catch up.
+const erasedLasts = time.Minute
+
 // A Spool keeps a node's packs on its disk, from when they are made until they are regrouped. Only those that have
 // to wait are synced: a crash may leave holes in chains, which leaders mend. Nothing leaves it unless it is
 // authentic, and a section is given up only when the archive has no sound copy of it either.
@@ -29,6 +32,9 @@ type Spool struct {
 	node    string
 	SpoolDisk
 	seq uint64 // belongs to the caller of Add
+	// These belong to the caller of Upload.
+	erased   map[uint64]bool
+	erasedAt time.Time
 }
 
 // Spool returns one that has no packs yet.
@@ -65,14 +71,20 @@ func (s *Spool) Sync(p *Pack) error {
 
 // Upload sends a pack to the archive, and returns it as it is there: without the sections that have rotted, or were
 // erased while it waited. It is sent even if none is left, since a hole in the numbers would look like a loss in the store.
-func (s *Spool) Upload(ctx context.Context, p *Pack) (*Pack, error) {
-	var erased map[uint64]bool
-	var err error
-	if !s.archive.WrotePack(p) || time.Since(time.UnixMicro(p.Time)) > lateAfter {
-		if erased, err = s.archive.Erased(ctx); err != nil {
+func (s *Spool) Upload(ctx context.Context, p *Pack) (_ *Pack, err error) {
+	defer func() {
+		if err != nil {
+			s.erasedAt = time.Time{}
+		}
+	}()
+	late := !s.archive.WrotePack(p) || time.Since(time.UnixMicro(p.Time)) > lateAfter
+	if late && time.Since(s.erasedAt) > erasedLasts {
+		if s.erased, err = s.archive.Erased(ctx); err != nil {
 			return nil, err
 		}
+		s.erasedAt = time.Now()
 	}
+	erased := s.erased
 	if !p.Holds(erased) {
 		err = s.uploadWhole(ctx, p)
 	}

@@ -12,4 +12,5 @@ Status: fixed
 
 **Test.** `saver.TestANodeThatReturnsUploadsNothingThatWasErased`.
 
-**Cost.** One listing for each pack that has waited for over two seconds.
+**Cost.** A listing after each failure, and each minute while packs are late. One for each pack kept a slow store from ever catching up (`backup.TestABacklogTakesOneListing`).
+A node that is paused within an upload, or within that minute, still sends its pack, and the next tidying removes it.

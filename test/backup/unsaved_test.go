@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -158,4 +159,17 @@ func TestAStopDuringAnOutageGivesUpNoHistory(t *testing.T) {
 	other.Set(storetest.Cut)
 	s.exec("acme", insert)
 	s.want(0, "Backup is off", "backup stop --discard-unsaved")
+}
+
+func TestAStopDuringAnOutageGivesUpNoDeadNodesSpool(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	s.bucket.Set(storetest.Cut)
+	s.exec("acme", insert)
+	var db struct{ Leader string }
+	s.must(s.node().Admin(http.MethodGet, "/v1/databases/acme", nil, &db))
+	s.Node(db.Leader).Stop()
+	s.awaitOutput("--discard-unsaved", "backup stop")
 }

@@ -78,13 +78,16 @@ func checkNothingWaits(ctx context.Context, b *Backup) error {
 	}
 	failed := b.tellAll(ctx, callVacate)
 	s := b.Status(ctx)
-	if s.State == saver.Conflict || failed == nil && !(s.Stalled && s.reserved) {
+	unsure := s.reserved || s.Behind > 0 || len(b.upNodes()) < len(b.View().Members())
+	if s.State == saver.Conflict || failed == nil && !unsure {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	at, _ := store.Parse(s.Archive)
 	if _, err := backup.Open(ctx, at, b.o.Secret); errors.Is(err, backup.ErrKey) { // nothing in it is of any use
+		return nil
+	} else if err == nil && failed == nil && !(s.Stalled && s.reserved) { // leaders send what other nodes have not
 		return nil
 	}
 	return fmt.Errorf("%w: the nodes may hold changes that the store has not taken, and those moments could then never be "+
