@@ -8,6 +8,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestNoIndexSeesThatAColumnCameFromJSON(t *testing.T) {
@@ -206,4 +207,14 @@ func TestAnOlderCheckPassesNoRowThatBreaksIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARowThatBreaksAnOlderCheckStopsNoOtherWrite(t *testing.T) {
+	c := open(t, new(memFile))
+	if err := c.runAll(`CREATE TABLE t (n, doc CHECK (doc IS NULL OR json_array(doc) ->> '$[0].cents' NOT NULL))`,
+		`INSERT INTO t VALUES (0, json('{"cents":5}'))`); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, c, "WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 20000) INSERT INTO t (n) SELECT i FROM n", "")
+	knownbug.Expect(t, "row-that-breaks-its-check-takes-no-update", c.Query("UPDATE t SET n = -1 WHERE n = 0", nil, nil))
 }

@@ -31,6 +31,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A removed machine keeps the secret](removed-machine-keeps-the-secret.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
+- [A row that breaks an older `CHECK` already takes no `UPDATE` of its other columns](row-that-breaks-its-check-takes-no-update.md)
 - [After `executeMultiple()` has left foreign keys off, a later call can cascade](script-leaves-foreign-keys-off-for-no-later-call.md)
 - [A revocation that no remaining copy has is undone](revocation-that-no-copy-has-is-undone.md)
 - [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
@@ -39,6 +40,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
 - [A stop exits 0 if an idle `NAME.db` was overwritten while its node ran](stop-passes-over-a-dormant-file.md)
 - [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
+- [A database that is undeleted with `--migrate` cannot be restored `--before-migration`](undeleted-canary-cannot-undo-its-migration.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // interrupt gives some commands up while their leader waits for the bucket, and then lets it go on with them.
@@ -89,4 +90,21 @@ func TestAnInterruptedRestoreIsNotTakenToHaveItsMigrations(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAnUndeletedCanaryCanUndoItsMigration(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.exec("acme", insert)
+	s.want(0, "", "migrate --hold acme")
+	s.want(3, "", "migrate --detach --only acme", s.migration("002_drafts", "DELETE FROM t"))
+	s.want(0, "", "db delete acme --yes")
+	s.Eventually("it is released", func() error { return s.node().Admin("DELETE", "/v1/databases/acme/hold", nil, nil) })
+	s.want(0, "", "db undelete acme --migrate")
+	s.wantRows("acme", 0)
+	s.want(0, "", "migrate --withdraw 002_drafts")
+	knownbug.Expect(t, "undeleted-canary-cannot-undo-its-migration",
+		s.node().Command(t, "db", "restore", "acme", "--before-migration", "002_drafts").Run())
 }

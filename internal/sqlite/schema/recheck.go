@@ -15,6 +15,8 @@ import (
 type Recheck struct {
 	// One returns a row if that with a key breaks them, and All if any does. One is empty if no key can be named.
 	One, All string
+	// Between is like One for two rowids and those between them. It is empty if the table has none.
+	Between string
 	// Key has the numbers of the key's columns. It is nil for the rowid.
 	Key     []int
 	Failure *result.Error
@@ -42,7 +44,7 @@ func (c DB) Recheck(name string) (*Recheck, error) {
 	}
 	keyed, err := c.lacksRowID(table.Name)
 	if rowid := rowIDName(columns); !keyed && rowid != "" {
-		r.One = r.All + " AND " + rowid + " = ?"
+		r.One, r.Between = r.All+" AND "+rowid+" = ?", r.All+" AND "+rowid+" BETWEEN ? AND ?"
 	} else if keyed {
 		r.One = r.All
 		for i, column := range columns {
