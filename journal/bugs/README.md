@@ -65,6 +65,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The serverless client's later writes joined a script that lacked its COMMIT](compat-script-without-commit-swallows-later-writes.md)
 - [`node confirm` admitted a directory that the node knew to be a copy](confirmed-old-disk-loses-writes.md)
 - [The console acted twice, or on something else than it showed](console-applies-one-write-twice.md)
+- [The console dropped a table whose copy lacked rows](console-drops-a-table-whose-copy-lacks-rows.md)
 - [A copy of an import without a record got every migration](copy-of-an-import-gets-every-migration.md)
 - [A large cursor lost rows](cursor-cut-behind-nginx-reads-as-complete.md)
 - [A dump that was cut between two statements imported in part](cut-dump-imports-as-whole.md)

@@ -202,6 +202,21 @@ func TestTheQueryBoxCommitsNoPartOfATransaction(t *testing.T) {
 	d.expect("after a look at the overview", d.rows("bolt", "SELECT cents FROM t"), "[[1000] [-5] [5]]")
 }
 
+func TestTheQueryBoxDropsNoTableWhoseCopyLacksRows(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 1)
+	d.create("acme")
+	d.rows("acme", "CREATE TABLE __new_t AS SELECT * FROM t")
+	d.rows("acme", "INSERT INTO t VALUES (5)")
+	d.visit("acme")
+	const drop, tables = "; /* at last */ DROP TABLE t", "SELECT count(*) FROM sqlite_schema WHERE name = 't'"
+	d.expect("the note", d.run(drop), "__new_t")
+	d.expect("beside a copy that lacks a row", d.rows("acme", tables), "[[1]]")
+	d.rows("acme", "INSERT INTO __new_t VALUES (5)")
+	d.run(drop)
+	d.expect("beside a whole copy", d.rows("acme", tables), "[[0]]")
+}
+
 func TestWhatTheConsoleShowsIsTrue(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, 3)

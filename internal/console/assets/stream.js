@@ -13,8 +13,17 @@ const ROLLS_BACK = /^[\s;]*rollback\b/i;
 // Statements that do no harm if they run twice.
 const REPEATABLE = /^[\s;]*(select|values|explain|pragma|vacuum|begin|commit|end|rollback|savepoint|release)\b/i;
 
-/** @type {(begin: string, sql: string) => object[]} */
-const stepsAfter = (begin, sql) => [{ stmt: { sql: begin } }, { stmt: { sql }, condition: { type: "ok", step: 0 } }];
+// Each step runs only if the one before has succeeded.
+/** @type {(...statements: string[]) => object[]} */
+const inTurn = (...statements) =>
+  statements.map((sql, i) => (i ? { stmt: { sql }, condition: { type: "ok", step: i - 1 } } : { stmt: { sql } }));
+
+// A node compares a table with its rebuilt copy only outside a transaction, and does so for an EXPLAIN of the DROP too.
+const DROPS_TABLE = /^[\s;]*drop\s+table\b/i;
+const BEFORE_STATEMENT = /^(?:[\s;]|--.*|\/\*[^]*?\*\/)*/;
+
+/** @type {(sql: string) => object[]} */
+const checkedDrop = (sql) => inTurn(`EXPLAIN ${sql.replace(BEFORE_STATEMENT, "")}`, "BEGIN", sql);
 
 // A Stream is the SQL session of the open database. It lasts from one run to the next, as the
 // shell's does, so that a transaction or a PRAGMA holds for the statements after it.
@@ -68,8 +77,8 @@ export class Stream {
       if (!this.baton) await this.bind().catch((error) => Promise.reject(new Error(`Not run: ${error.message}`)));
       before = this.baton;
       this.hasSettings ||= writes && /^[\s;]*pragma\b/i.test(bare);
-      if (!writes) return await this.send(stepsAfter("BEGIN TRANSACTION READONLY", sql), bare, false);
-      return await (REPEATABLE.test(bare) ? this.send([{ stmt: { sql } }], bare, true) : this.writeOnce(sql));
+      if (!writes) return await this.send(inTurn("BEGIN TRANSACTION READONLY", sql), bare, false);
+      return await (REPEATABLE.test(bare) ? this.send([{ stmt: { sql } }], bare, true) : this.writeOnce(sql, bare));
     } catch (error) {
       if (!this.inTransaction) this.baton = before;
       if (BEGINS.test(bare)) this.transaction = "unbegun";
@@ -79,10 +88,10 @@ export class Stream {
 
   // writeOnce commits in a call of its own. A browser sends a request again, unknown to the page, if its
   // connection closes without an answer, and only a repeat of COMMIT is recognised.
-  /** @type {(sql: string) => Promise<any>} */
-  async writeOnce(sql) {
+  /** @type {(sql: string, bare: string) => Promise<any>} */
+  async writeOnce(sql, bare) {
     try {
-      const result = await this.send(stepsAfter("BEGIN", sql), "", true);
+      const result = await this.send(DROPS_TABLE.test(bare) ? checkedDrop(sql) : inTurn("BEGIN", sql), "", true);
       await this.send([{ stmt: { sql: "COMMIT" } }], "COMMIT", true);
       return result;
     } catch (error) {
