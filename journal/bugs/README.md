@@ -21,6 +21,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
 - [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
+- [Disks that hover at their reserve can leave one node with most leaders, refusing most calls](nearly-full-disks-pile-leaders-on-one-node.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
 - [Stock SQLite finds rows missing from an older index on `jsonb_extract()` in a replica's file](older-index-on-edited-json-differs-for-stock-sqlite.md)
 - [Among three, a restart within 10 s of another machine's death waits for an operator](one-dead-machine-of-three-stops-a-restart.md)

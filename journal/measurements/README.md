@@ -3,7 +3,7 @@
 Runs and checks, each with its commit and method. [docs/performance.md](../../docs/performance.md) has the figures that hold now.
 
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): month end after the fixes, against 0.1.0.
-- [wide-overload.md](wide-overload.md): overload with all databases busy, and why it used to break down.
+- [wide-overload.md](wide-overload.md): overload with all databases busy, on roomy disks and on those that fill.
 - [failures-at-month-end.md](failures-at-month-end.md): each fault against its bar, the cause of each spike, and a follower that is cheap to promote.
 - [twice-the-rush.md](twice-the-rush.md): 30,000/s, a kill and a pause, against d1d15c9.
 - [faults-at-the-release.md](faults-at-the-release.md): each fault once more, why a takeover is slow at full size, and overload that lasts.

@@ -1,7 +1,8 @@
 # Overload with all databases busy
 
-Do five nodes go on committing, refuse quickly, and recover? **They now take 15,000 writes a second for ten minutes, and recover at once from twice that.**
-A node's return at that rate still brings a minute of refusals. Each run was made once, on 11 or 12 CPUs of a machine whose others ran tests. Builds and tests of low priority at times shared the generator's.
+Do five nodes go on committing, refuse quickly, and recover? **With room on their disks they take 15,000 writes a second for ten minutes, and recover at once from twice that.
+On disks that fill, they [still do not recover](../bugs/nearly-full-disks-pile-leaders-on-one-node.md).**
+A node's return at 15,000 still brings a minute of refusals. Each run was made once, on 11 or 12 CPUs of a machine whose others ran tests. Builds and tests of low priority at times shared the generator's.
 
     flotilla bench month-end --reference --secure --shape wide --scale 0.5 --disk-size 11GiB \
       --serve-flags "--log-limit 1850MiB" --phases steady@15000/10m,steady@8000/30s,steady@8000/1m
@@ -28,7 +29,7 @@ It was worse before the overload too, so not all of that need be the rule's doin
 The node that returned in D was level after 62 s, and led nothing for most of that time. It then took a further minute and a half to be handed its leaders, which were cold.
 Refusals came for 65 s after its return, and p99 was still over 150 ms when the run ended.
 
-## Why it used to break down
+## On disks that fill
 
 With disks of 7 GiB:
 
@@ -39,6 +40,8 @@ With disks of 7 GiB:
 | B, of d2a11ef2, not audited | 4,000; 6,000; 8,000 | 70 s | All, with a p99 of 59, 40 and 38 ms | | |
 | | 15,000 | 600 s | 8,799 | 66 s | 4.7 s |
 | | 6,000 | twice 30 s | 4,543; 5,442 | 24 s | 1.0 s; 6.8 s |
+| F, the build of C | 15,000 | 600 s | 11,331 | 50 s | 4.6 s |
+| | 8,000 | 30 s; 60 s | 3,857; 4,550 | 56 s | 2.7 s; 2.0 s |
 
 In B we read each node's metrics and control group every 10 s, and took profiles. There were three causes. The collector was none: it marked for about 3% of a profile.
 
@@ -46,5 +49,5 @@ In B we read each node's metrics and control group every 10 s, and took profiles
 2. **[Huge pages took the page cache](../bugs/hollow-huge-pages-take-the-page-cache.md),** some 700 MB a node.
 3. **[Long rounds hid the overload](../bugs/long-rounds-hide-an-overload.md)**, from 40 s on.
 
-C and D differ from B in all three, so they do not show how much each mattered. The fixes have not been run on disks that fill.
-At `--scale 0.25`, on disks of 7.7 GiB, they acknowledged 14,948 a second of 15,000, although one node was briefly taken for dead and lost its leaders.
+F has the last two fixed, and its audit passed. So the first is enough to prevent a recovery. The code without the fixes has not been run on larger disks.
+At `--scale 0.25`, on disks of 7.7 GiB, the fixed nodes acknowledged 14,948 a second of 15,000, although one node was briefly taken for dead and lost its leaders.

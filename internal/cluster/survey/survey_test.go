@@ -15,15 +15,20 @@ import (
 
 // sheds reports whether the first of three nodes, which leads all the load, gives the second a part.
 func sheds(disks [3]multiraft.Stats, refusing ...string) bool {
+	return shedsAt([3]float64{3000}, disks, refusing...)
+}
+
+// shedsAt is sheds with any loads.
+func shedsAt(loads [3]float64, disks [3]multiraft.Stats, refusing ...string) bool {
 	view, reports := &members.View{Topology: new(topology.Topology)}, map[string]*Report{}
 	for i, node := range []string{"a", "b", "c"} {
 		view.Nodes = append(view.Nodes, topology.Node{Name: node, Cell: 1, State: topology.Active})
 		reports[node] = &Report{Node: node, Stats: disks[i], Census: new(Census)}
+		reports[node].Stats.Load = loads[i]
 	}
 	for _, node := range refusing {
 		reports[node].Refusing = true
 	}
-	reports["a"].Stats.Load = 3000
 	cell := CellOf(view, 1, reports)
 	balancer := placement.View{Self: cell[0], Cell: cell}
 	busy := []*placement.Group{{Leading: true, Load: 100, Voters: cell[:2]}}
@@ -90,4 +95,13 @@ func TestACellIsLevelledAMinuteAfterItsDisksHaveRecovered(t *testing.T) {
 		err = errors.New("the node with all the load keeps it")
 	}
 	knownbug.Expect(t, "slow-disks-still-bring-elections", err)
+}
+
+// The figures are of a node that had been handed its mates' leaders whenever their disks touched the reserve.
+func TestANodeThatRefusesMostCallsShedsLeadersToIdleMates(t *testing.T) {
+	var err error
+	if !shedsAt([3]float64{550, 1000, 1000}, [3]multiraft.Stats{}, "a") {
+		err = errors.New("it runs the fewest calls, and so keeps its leaders")
+	}
+	knownbug.Expect(t, "nearly-full-disks-pile-leaders-on-one-node", err)
 }
