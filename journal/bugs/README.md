@@ -30,6 +30,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After the loss of all nodes, a recovery lacks the last seconds](recovery-lacks-the-last-seconds.md)
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A removed machine keeps the secret](removed-machine-keeps-the-secret.md)
+- [A rescue ignores the backup if the only copy is damaged and set aside](rescue-ignores-the-backup-beside-a-damaged-copy.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
 - [A row that breaks an older `CHECK` already takes no `UPDATE` of its other columns](row-that-breaks-its-check-takes-no-update.md)

@@ -13,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // fullArchive has an empty file for every group.
@@ -85,4 +86,35 @@ func TestARescueSaysWhoseTokensItHasRevoked(t *testing.T) {
 			t.Errorf("%+v, %v", got, err)
 		}
 	})
+}
+
+func TestARescueReadsTheBackupBesideADamagedCopyThatIsSetAside(t *testing.T) {
+	t.Parallel()
+	var broken error
+	simulate(t, 1, 3, func(w *world) {
+		p, emptied := w.running(w.machines[0]), w.machines[1:]
+		group := p.create("acme")
+		w.settle()
+		w.kill(emptied...)
+		for _, m := range emptied {
+			<-m.last.ended
+			w.locked(func() { w.format(m) })
+		}
+		w.locked(func() {
+			p.replicas[group].damaged = true
+			w.setAside(p.machine, p.replicas[group], retirement)
+		})
+		w.start(emptied...)
+		time.Sleep(time.Minute)
+		_, err := p.node.RescueAll(p.ctx, "", nil, lostAreOff) // Flotilla's own
+		must(t, err)
+		for _, m := range w.machines {
+			w.running(m).node.UseArchive(fullArchive{})
+		}
+		_, broken = p.node.Rescue(p.ctx, acme, "", nil, lostAreOff, rescue.WithoutDamaged)
+		if broken != nil && !strings.Contains(broken.Error(), "no node has a sound replica") {
+			t.Fatal(broken)
+		}
+	})
+	knownbug.Expect(t, "rescue-ignores-the-backup-beside-a-damaged-copy", broken)
 }
