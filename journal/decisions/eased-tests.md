@@ -40,6 +40,19 @@ Those that are not listed are as strict as before, or stricter.
 Three more fixed bugs name a remainder that has no expected failure: [a lost pack after a regrouping](../bugs/fast-clock-hides-a-lost-pack.md),
 [a migration that a node of 0.1.0 accepts](../bugs/old-coordinator-migrates-an-import.md), and [an older file beside a touched manifest](../bugs/stop-exits-0-beside-an-older-file-alone.md).
 
+## Changes after d2a11ef2, and two earlier ones
+
+Those that are not listed are as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| The restart in `large.TestAWriteThatIsStagedEndsNoSnapshot` | Weaker. Without it, one report of 14 still got `NOT_APPLIED` at 8a75f949, before the write was answered. [That remainder](../bugs/staging-ends-reports.md) had no expected failure, and the test did not check that its write succeeds |
+| f1534111: `sim.TestASlowVoterCostsNoWrites` replaced an expected failure | Sound: it fails with the fix turned off. The old test was about a learner, and is back with the same checks for [that open bug](../bugs/slow-learner-has-writes-refused.md) |
+| 427108bf: a migration's limit is timed by CPU | Strict enough: the limit is on CPU time, the factor is still three, and a lower bound is new. The wall clock gets ten minutes, not 90 s |
+| The comparison with stock SQLite accepts `OUTCOME_UNKNOWN` for a lone `COMMIT` or `ROLLBACK` | Strict enough: only that one message, and only where stock SQLite has no transaction either. It does not check that the stream is new |
+| Three expected failures about imports became ordinary tests | Each has a fix. A column's name that is not UTF-8 is now refused, and still not shown |
+| 9630a785: the README lost its line on a panic in the scheduler or router | No fix. The exit became an exception to an invariant, which is a weaker promise. Every other line that went has a fix or an expected failure |
+
 ## Losses "by design"
 
 Of the 13 in 0.1.0, nine have expected failures for what is left of them. The Go socket and FTS4's row id are fixed. A rescue that cannot fence is refused without `--lost-are-off`.
