@@ -235,6 +235,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After a failed large write, a database could pass its size limit](staged-pages-raise-the-size-limit.md)
 - [A large write ended snapshots before it had committed](staging-ends-reports.md)
 - [A stop exited 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
+- [Stopping the backup with a full bucket and a dead leader deleted the unsaved history](stop-with-a-full-bucket-drops-the-spool.md)
 - [A stop exited 0 beside an older `NAME.db` if its manifest had been touched too](touched-manifest-hides-an-older-file.md)
 - [A stop exited 0 beside files that nobody had judged](stop-exits-0-beside-an-unjudged-file.md)
 - [A healthy node's stop exited 75, for a write that came after its signal](stop-exits-75-for-a-write-after-its-signal.md)

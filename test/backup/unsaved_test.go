@@ -173,3 +173,20 @@ func TestAStopDuringAnOutageGivesUpNoDeadNodesSpool(t *testing.T) {
 	s.Node(db.Leader).Stop()
 	s.awaitOutput("--discard-unsaved", "backup stop")
 }
+
+func TestAStopWithAFullBucketGivesUpNoDeadNodesSpool(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	s.bucket.Set(storetest.Full)
+	s.exec("acme", insert)
+	var db struct{ Leader string }
+	s.must(s.node().Admin(http.MethodGet, "/v1/databases/acme", nil, &db))
+	s.awaitOutput("the store refuses", "backup status")
+	s.Node(db.Leader).Kill()
+	s.awaitOutput("the store refuses", "backup status") // says the new leader, whose spool is empty
+	s.awaitOutput("--discard-unsaved", "backup stop")
+	s.bucket.Set(storetest.None)
+	s.awaitOutput("Backup is off", "backup stop")
+}

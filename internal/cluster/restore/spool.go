@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/saver"
@@ -78,7 +79,7 @@ func checkNothingWaits(ctx context.Context, b *Backup) error {
 	}
 	failed := b.tellAll(ctx, callVacate)
 	s := b.Status(ctx)
-	unsure := s.reserved || s.Behind > 0 || len(b.upNodes()) < len(b.View().Members())
+	unsure := s.reserved || s.Behind > 0 || s.partial
 	if s.State == saver.Conflict || failed == nil && !unsure {
 		return nil
 	}
@@ -87,9 +88,21 @@ func checkNothingWaits(ctx context.Context, b *Backup) error {
 	at, _ := store.Parse(s.Archive)
 	if _, err := backup.Open(ctx, at, b.o.Secret); errors.Is(err, backup.ErrKey) { // nothing in it is of any use
 		return nil
-	} else if err == nil && failed == nil && !(s.Stalled && s.reserved) { // leaders send what other nodes have not
+	} else if err == nil && failed == nil && !(s.Stalled && s.reserved) && catchesUp(ctx, b) {
 		return nil
 	}
 	return fmt.Errorf("%w: the nodes may hold changes that the store has not taken, and those moments could then never be "+
 		"restored; repeat this when `flotilla backup status` is ok, or add --discard-unsaved", outcome.ErrRefused)
+}
+
+// catchesUp reports whether every database is known to be saved up to the present before ctx ends. Leaders send what
+// other nodes have not, but that takes time, and a store that can be read may still refuse it.
+func catchesUp(ctx context.Context, b *Backup) bool {
+	for asked := time.Now(); work.Sleep(ctx, settleTime); {
+		waited := time.Since(asked)
+		if s := b.Status(ctx); s.Behind == 0 && s.Lag <= waited.Seconds() {
+			return true
+		}
+	}
+	return false
 }

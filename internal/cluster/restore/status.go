@@ -51,6 +51,7 @@ type Status struct {
 	Problems []saver.Problem `json:"problems"`
 
 	reserved bool // see [saver.Report]
+	partial  bool // some member has not reported
 }
 
 // An inquiry asks for a node's report, and tells it of the caller's topology.
@@ -169,7 +170,7 @@ func (b *Backup) Status(ctx context.Context) Status {
 				"no node answers for %d of the databases, such as %s", len(unaccounted), unaccounted[0])})
 		}
 	}
-	s.Unverified = b.unaware(reports)
+	s.Unverified, s.partial = b.unaware(reports), len(reports) < len(t.Members())
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		r := reports[node]
 		s.Lag = max(s.Lag, math.Ceil(r.Lag.Seconds()*1000)/1000)
