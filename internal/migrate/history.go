@@ -137,11 +137,18 @@ func (m *Migrator) statuses(ctx context.Context, c *catalog, h history) ([]Statu
 	if len(h) == 0 {
 		return []Status{}, nil
 	}
+	choice, err := m.choice(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	chosen, err := m.chosen(ctx, c, h, choice)
+	if err != nil {
+		return nil, err
+	}
+	// The census comes last, so that it counts whatever has ended the wait for the chosen.
 	census, err := m.cluster.Directory().Census(ctx, c.held)
 	statuses := h.statuses(census)
-	if err == nil {
-		err = m.countChosen(ctx, c, h, statuses)
-	}
+	h.countChosen(statuses, choice, chosen)
 	for i, r := range h {
 		if s := &statuses[i]; s.Done == 0 && s.State == StatePaused && c.tried[r.id] > 0 {
 			s.InDoubt, s.Replaceable = c.tried[r.id], false

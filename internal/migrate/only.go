@@ -155,17 +155,12 @@ func (m *Migrator) visitChosen(ctx context.Context, c *catalog) error {
 }
 
 // countChosen completes the statuses of h. A migration is running until it has reached its choice.
-func (m *Migrator) countChosen(ctx context.Context, c *catalog, h history, statuses []Status) error {
-	choice, err := m.choice(ctx, h)
-	if err != nil {
-		return err
-	}
+func (h history) countChosen(statuses []Status, choice choice, all []chosenDatabase) {
 	for _, id := range slices.Concat(slices.Collect(maps.Values(choice))...) {
 		if i := h.indexOfID(id); i >= 0 && statuses[i].refusedBy == 0 {
 			statuses[i].Replaceable = false // no failure has paused it
 		}
 	}
-	all, err := m.chosen(ctx, c, h, choice)
 	for _, db := range all {
 		for i, r := range h {
 			if r.stage != paused || !slices.Contains(db.chosenFor, r.id) {
@@ -179,5 +174,4 @@ func (m *Migrator) countChosen(ctx context.Context, c *catalog, h history, statu
 			}
 		}
 	}
-	return err
 }

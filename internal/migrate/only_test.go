@@ -1,10 +1,12 @@
 package migrate
 
 import (
+	"context"
 	"io"
 	"slices"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
@@ -65,6 +67,27 @@ func TestAFileIsDueWhatItsNameWasChosenFor(t *testing.T) {
 	must(0, f.Withdraw(ctx, "1"))
 	must(0, f.submit("2", insert))
 	expect("globex", "2") // which is on trial
+}
+
+// overtaken is a fleet whose job runs just before a database is looked up.
+type overtaken struct{ *fleet }
+
+func (o overtaken) Entry(ctx context.Context, name string) (directory.Entry, error) {
+	o.work()
+	return o.fleet.Entry(ctx, name)
+}
+
+func TestAPausedStatusCountsAChosenDatabaseThatHasJustFinished(t *testing.T) {
+	for schema, done := range map[string]int{table: 1, noTable: 0} {
+		f, ctx := startFleet(t), t.Context()
+		f.create("acme", schema)
+		must(0, f.Submit(ctx, Submission{Migration: Migration{"1", insert}}, "acme"))
+		c := must(f.store.read(ctx))
+		s := must(New(overtaken{f}, quiet).statuses(ctx, c, c.history))[0]
+		if s.State != StatePaused || s.Done != done || s.Failed != 1-done {
+			t.Errorf("after %q: %+v", schema, s)
+		}
+	}
 }
 
 func TestAMigrationOutlastsItsOnlyCanary(t *testing.T) {

@@ -130,6 +130,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [While names changed cells, a list left a part of the directory out](list-calls-a-splitting-cell-down.md)
 - [Nodes that were named as lost went on acknowledging writes](lost-nodes-acknowledge-writes-after-a-rescue.md)
 - [Calls and replies between nodes, and copies of calls, were in no account](memory-between-nodes-is-in-no-account.md)
+- [`flotilla migrate --only` left a database out of its counts](migrate-only-counts-too-few.md)
 - [`flotilla migrate` ran files that their tool would not, and left out others](migrate-runs-a-file-that-drizzle-does-not-list.md)
 - [An undo half ran under an unknown mark, and a mark was cut out of a string](migrate-runs-an-undo-half-in-another-spelling.md)
 - [A migration ran on 16 databases at once, and listed them all as failed for time](migration-times-itself-out.md)
