@@ -6,6 +6,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Open**, and so among the [known issues](../../README.md#known-issues)
 
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
+- [Another stream's rollback of a change of schema ends `defer_foreign_keys`](another-streams-rollback-ends-a-deferral.md)
 - [A clone of an idle cluster can end the original's tokens in a recovery](clone-of-an-idle-cluster-ends-its-tokens.md)
 - [A former archive that the nodes cannot write to misses later revocations](closed-former-bucket-warns-on-every-revocation.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
@@ -14,12 +15,14 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A cursor of many steps is refused long before its 8 GiB](cursor-of-many-steps-ends-at-32-mib.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
+- [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
 - [A key's result shows any writer rows that have since been deleted](keys-result-shows-deleted-rows.md)
 - [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
 - [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
+- [`migrate --release` and `--resume` do not say that they are not saved](migrate-hides-that-it-is-not-saved.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
 - [Disks that hover at their reserve can leave one node with most leaders, refusing most calls](nearly-full-disks-pile-leaders-on-one-node.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
@@ -30,6 +33,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After the loss of all nodes, a recovery lacks the last seconds](recovery-lacks-the-last-seconds.md)
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A removed machine keeps the secret](removed-machine-keeps-the-secret.md)
+- [A report beside a staged write can get `NOT_APPLIED` just after many other writes](report-after-many-writes-is-ended.md)
 - [A rescue ignores the backup if the only copy is damaged and set aside](rescue-ignores-the-backup-beside-a-damaged-copy.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
@@ -40,6 +44,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
 - [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
+- [A stop exits 0 beside a file that it has found damaged](stop-exits-0-beside-a-file-it-found-damaged.md)
 - [A stop exits 0 if an idle `NAME.db` was overwritten while its node ran](stop-passes-over-a-dormant-file.md)
 - [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
 - [A database that is undeleted with `--migrate` cannot be restored `--before-migration`](undeleted-canary-cannot-undo-its-migration.md)

@@ -1,0 +1,11 @@
+# A report beside a staged write can get `NOT_APPLIED` just after many other writes
+
+Status: open
+
+**How it showed.** In one run of `large.TestAWriteThatIsStagedEndsNoSnapshot` without its restart, one report of 14 got `NOT_APPLIED` before the write was answered. It is what remains of [a wider bug](staging-ends-reports.md).
+
+**Cause.** A snapshot keeps the earlier writes that had no checkpoint when it began. After their checkpoint they count against the 128 MiB for old pages, although nothing has committed since. That run was not traced, so it may have had another cause.
+
+**Test.** `pages.TestASnapshotBesideAStagedWriteOutlastsTheCheckpointOfEarlierOnes`, which is expected to fail.
+
+**Found by.** The reviewer of changed tests.
