@@ -14,7 +14,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -126,16 +125,16 @@ func TestAlertsFireInPrometheus(t *testing.T) {
 
 	n3.Stop() // which writes its files out
 	p.fires("NodeDown warning", "DatabasesAtRisk warning")
+	n3.Start()
+	c.says(n1, "status", 0, "Healthy")
+	p.fires()
+
+	// Unlike rot, this changes the file's times, so a start would find it.
 	file, err := os.OpenFile(n3.Replicas()[name][0], os.O_WRONLY, 0)
 	c.must(err)
 	_, err = file.WriteAt([]byte("rotten bytes"), 50_000)
 	c.must(err)
 	c.must(file.Close())
-	// Rot changes no file's times. A file that is later than its manifest would be read at the start.
-	c.must(os.Chtimes(filepath.Join(filepath.Dir(file.Name()), "hashes"), time.Time{}, time.Now()))
-	n3.Start()
-	c.says(n1, "status", 0, "Healthy")
-	p.fires()
 
 	// Repair takes less time than lies between two scrapes.
 	out, err := harness.Command(t, "db", "verify", name, "--url", n1.URL).CombinedOutput()
