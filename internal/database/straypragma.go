@@ -166,6 +166,9 @@ func (x *executor) StrayWord() (sqlite.KeysWord, error) {
 	for _, key := range x.call.strayKeys() {
 		k.onSpare = true
 		word, row, err := k.recordedWord(key)
+		if _, own := statementError(err); err != nil && !own {
+			x.halt = err // the spare's fault is the call's
+		}
 		if later := k.unrecorded.word(x.m, key); later.overrides(word, row) {
 			word = later.word
 		}

@@ -51,7 +51,7 @@ Those that are not listed are as strict as before, or stricter.
 | 427108bf: a migration's limit is timed by CPU | Strict enough: the limit is on CPU time, the factor is still three, and a lower bound is new. The wall clock gets ten minutes, not 90 s |
 | The comparison with stock SQLite accepts `OUTCOME_UNKNOWN` for a lone `COMMIT` or `ROLLBACK` | Strict enough: only that one message, and only where stock SQLite has no transaction either. It does not check that the stream is new |
 | Three expected failures about imports became ordinary tests | Each has a fix. A column's name that is not UTF-8 is now refused, and still not shown |
-| 9630a785: the README lost its line on a panic in the scheduler or router | No fix. The exit became an exception to an invariant, which is a weaker promise. Every other line that went has a fix or an expected failure |
+| 9630a785: the README lost its line on a panic in the scheduler or router | No fix. The exit became an exception to an invariant, which is a weaker promise, so the line is back. Every other line that went has a fix or an expected failure |
 
 ## Losses "by design"
 

@@ -50,6 +50,7 @@ func TestARecoveryToJustAfterAReleaseHasNoHold(t *testing.T) {
 	s.must(s.node().Admin(http.MethodDelete, "/v1/databases/shop/hold", nil, nil))
 	released := now()
 	s.want(0, "", "migrate --hold later")
+	s.awaitSaved()
 	s = s.destroy()
 	s.want(0, "Recovered", "backup recover --at "+released, "--from", s.bucket.URL)
 	s.must(s.node().Create("shop", nil))
