@@ -4,13 +4,13 @@ e1b777e9 and a later build ran alternately on one quiet machine of 32 AMD EPYC c
 
     flotilla bench month-end --scale 0.25 --secure --backup --dir /dev/shm --rate 15000 --duration 30s
 
-| | e1b777e9 | 96cd3a9f | e1b777e9, again | 820fc8e5 |
-|---|---|---|---|---|
-| CPU for a write, µs | 271, 270, 272 | 271, 271, 271 | 289, 266, 268 | 277, 274, 274 |
-| p50, ms | 13.1, 9.5, 10.3 | 9.7, 9.9, 9.1 | 31.2, 7.8, 8.6 | 14.5, 11.6, 11.6 |
-| p99, ms | 72.7, 52.0, 56.3 | 60.7, 62.0, 58.6 | 177, 56.6, 46.3 | 110, 69.1, 53.0 |
-| Log of the worst node, MB | 268, 271, 273 | 294, 295, 293 | 258, 277, 279 | 282, 276, 279 |
-| The whole run, with making and auditing 6,000 databases, s | 94, 92, 90 | 101, 100, 98 | 97, 91, 88 | 103, 97, 97 |
+| | e1b777e9 | 96cd3a9f | e1b777e9, again | 820fc8e5 | e1b777e9, a third time | 5771b8ad |
+|---|---|---|---|---|---|---|
+| CPU for a write, µs | 271, 270, 272 | 271, 271, 271 | 289, 266, 268 | 277, 274, 274 | 277, 270, 262 | 266, 269, 271 |
+| p50, ms | 13.1, 9.5, 10.3 | 9.7, 9.9, 9.1 | 31.2, 7.8, 8.6 | 14.5, 11.6, 11.6 | 17.2, 9.1, 7.0 | 7.9, 8.9, 10.2 |
+| p99, ms | 72.7, 52.0, 56.3 | 60.7, 62.0, 58.6 | 177, 56.6, 46.3 | 110, 69.1, 53.0 | 89.1, 45.3, 28.0 | 76.8, 49.9, 60.7 |
+| Log of the worst node, MB | 268, 271, 273 | 294, 295, 293 | 258, 277, 279 | 282, 276, 279 | 262, 269, 282 | 282, 291, 273 |
+| The whole run, with making and auditing 6,000 databases, s | 94, 92, 90 | 101, 100, 98 | 97, 91, 88 | 103, 97, 97 | 92, 88, 86 | 97, 92, 98 |
 
-Every audit passed. By the medians, 820fc8e5 takes 2% more CPU for a write, and 3 ms more at p50, both within the spread of e1b777e9's runs.
-The rest of the run takes 6 to 8 s longer, which was not traced. Reference nodes, the full size and faults were not measured.
+Every audit passed. By the medians, 5771b8ad takes the same CPU for a write, and 15 ms more at p99, which is within the spread of e1b777e9's runs.
+The rest of the run takes 9 s longer, which was not traced. Reference nodes, the full size and faults were not measured.
