@@ -234,6 +234,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A small write waited for the long one behind it](small-write-waits-for-the-long-one-behind-it.md)
 - [`PRAGMA max_page_count` showed no limit on a snapshot](snapshot-shows-no-size-limit.md)
 - [With two sound replicas running, only a rescue ended an outage](sound-majority-needs-accept-data-loss.md)
+- [Damage that only the spare connection met was reported to the client](spare-connection-reports-damage-to-the-client.md)
 - [A split of the directory lost usage after a clock had been ahead](split-after-a-fast-clock-loses-usage.md)
 - [Each restart during an outage gave the spool another eighth of the disk](spool-grows-with-each-restart.md)
 - [A failed sync in the backup's spool did not reach the node](spool-hides-a-failed-sync.md)

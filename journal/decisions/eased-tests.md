@@ -52,6 +52,7 @@ Those that are not listed are as strict as before, or stricter.
 | The comparison with stock SQLite accepts `OUTCOME_UNKNOWN` for a lone `COMMIT` or `ROLLBACK` | Strict enough: only that one message, and only where stock SQLite has no transaction either. It does not check that the stream is new |
 | Three expected failures about imports became ordinary tests | Each has a fix. A column's name that is not UTF-8 is now refused, and still not shown |
 | 9630a785: the README lost its line on a panic in the scheduler or router | No fix. The exit became an exception to an invariant, which is a weaker promise, so the line is back. Every other line that went has a fix or an expected failure |
+| f24071ce: `status.TestAlertsFireInPrometheus` damages its file after the start | As strict about alerts: every check and wait is unchanged, and `db verify` must still fail and name n3. "Healthy" and no alerts are now checked beside a sound file, so it no longer shows that a start leaves a file unread, or that damage from while the node was down is found later |
 
 ## Losses "by design"
 
