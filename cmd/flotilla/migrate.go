@@ -48,9 +48,10 @@ type migrator struct {
 	appliedThrough                   string
 	stallTimeout                     time.Duration
 
-	files []migrate.Migration
-	past  []migrate.Mark // what --applied-through says; nil without it
-	done  []string       // what this run has changed so far
+	files   []migrate.Migration
+	warning string         // the node's, if the backup lacks this run's last release or resumption
+	past    []migrate.Mark // what --applied-through says; nil without it
+	done    []string       // what this run has changed so far
 }
 
 func newMigrateCommand() *cobra.Command {
@@ -226,14 +227,22 @@ func (m *migrator) runHold(ctx context.Context) error {
 }
 
 func (m *migrator) runRelease(ctx context.Context) error {
-	if err := m.ReleaseMigrations(ctx, m.release); err != nil {
+	done, err := m.ReleaseMigrations(ctx, m.release)
+	if err != nil {
 		return err
 	}
+	m.warn(done)
 	l, err := m.await(ctx)
 	if err != nil {
 		return fmt.Errorf("%s is released, but may not have caught up: %w", m.release, err)
 	}
 	return m.reportAll(ctx, l)
+}
+
+// warn says, now and in a later report as JSON, that the backup lacks a change, if it does.
+func (m *migrator) warn(done client.Revoked) {
+	m.warnUnsaved(done)
+	m.warning = done.Warning
 }
 
 func (m *migrator) runApplied(ctx context.Context) error {
@@ -272,9 +281,11 @@ func (m *migrator) start(ctx context.Context, l migrate.Listing, plan []migrate.
 	all := l.Migrations
 	first := slices.IndexFunc(all, func(s migrate.Status) bool { return isPaused(s) || s.Only > 0 })
 	for i := first; m.resume && first >= 0 && i < len(all) && (i == first || all[i].Only > 0); i++ {
-		if err := m.ResumeMigration(ctx, all[i]); err != nil {
+		done, err := m.ResumeMigration(ctx, all[i])
+		if err != nil {
 			return err
 		}
+		m.warn(done)
 		m.done = append(m.done, "resumed "+all[i].Name)
 	}
 	if (m.retry || len(m.skip) > 0) && len(all) > 0 {
@@ -400,7 +411,8 @@ func (m *migrator) reportAll(ctx context.Context, l migrate.Listing) error {
 		err = printJSON(m.out, struct {
 			migrate.Listing
 			Failures []migrate.Failure `json:"failures"`
-		}{l, failures})
+			Warning  string            `json:"warning,omitempty"`
+		}{l, failures, m.warning})
 	} else {
 		err = m.printTables(l, failures)
 	}

@@ -151,10 +151,14 @@ func (r *remote) reportRevoked(done client.Revoked, what string) error {
 
 // reportTakenAway is for a command that takes access away, which the backup may not have yet.
 func (r *remote) reportTakenAway(done client.Revoked, what string) error {
+	r.warnUnsaved(done)
+	return r.report(done, "%s.", what)
+}
+
+func (r *remote) warnUnsaved(done client.Revoked) {
 	if done.Warning != "" {
 		fmt.Fprintf(r.errs, "Warning: %s.\n", printable(done.Warning))
 	}
-	return r.report(done, "%s.", what)
 }
 
 func dbToken(r *remote) *cobra.Command {

@@ -400,8 +400,9 @@ func (c *Client) HoldMigrations(ctx context.Context, database string) (done Revo
 }
 
 // ReleaseMigrations undoes HoldMigrations, also one whose request has yet to arrive.
-func (c *Client) ReleaseMigrations(ctx context.Context, database string) error {
-	return c.changeHold(ctx, http.MethodDelete, database, nil)
+func (c *Client) ReleaseMigrations(ctx context.Context, database string) (done Revoked, err error) {
+	err = c.changeHold(ctx, http.MethodDelete, database, &done)
+	return done, err
 }
 
 func (c *Client) changeHold(ctx context.Context, method, database string, answer any) error {
@@ -438,8 +439,9 @@ func (c *Client) RetryMigration(ctx context.Context, s migrate.Status) error {
 }
 
 // ResumeMigration lets a paused migration go on to the rest of the fleet.
-func (c *Client) ResumeMigration(ctx context.Context, s migrate.Status) error {
-	return c.call(ctx, http.MethodPost, actionPath(s, "/resume"), nil, nil)
+func (c *Client) ResumeMigration(ctx context.Context, s migrate.Status) (done Revoked, err error) {
+	err = c.call(ctx, http.MethodPost, actionPath(s, "/resume"), nil, &done)
+	return done, err
 }
 
 // SkipMigration counts a migration as applied to a database that refused it.

@@ -1,11 +1,15 @@
-# `migrate --release` and `--resume` do not say that they are not saved
+# `migrate --release` and `--resume` did not say that they were not saved
 
-Status: open
+Status: fixed
 
-**How it showed.** With the bucket away, `flotilla migrate --release` exited 0 with no word that a recovery would undo it. `--resume` is silent too. `--hold` warns.
+**How it showed.** With the bucket away, `flotilla migrate --release` exited 0 with no word that a recovery would undo it. `--resume` was silent too. `--hold` warned.
 
-**Cause.** The node answers with a warning, but `ReleaseMigrations` and `ResumeMigration` in `internal/client` discard the answer.
+**Cause.** The node answers with a warning, but `ReleaseMigrations` and `ResumeMigration` in `internal/client` discarded the answer.
 
-**Test.** `backup.TestMigrateSaysThatAReleaseOrResumptionIsNotSaved`, which is expected to fail.
+**Fix.** The command prints the warning at once, and has it in its report as JSON. These were the last two of the seven requests that can warn.
+
+**Test.** `backup.TestMigrateSaysThatAReleaseOrResumptionIsNotSaved`.
+
+**Cost.** None.
 
 **Found by.** The tester of backup.
