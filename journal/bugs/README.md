@@ -22,7 +22,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A key's result shows any writer rows that have since been deleted](keys-result-shows-deleted-rows.md)
 - [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
 - [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
-- [`migrate --release` and `--resume` do not say that they are not saved](migrate-hides-that-it-is-not-saved.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
 - [Disks that hover at their reserve can leave one node with most leaders, refusing most calls](nearly-full-disks-pile-leaders-on-one-node.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
@@ -47,7 +46,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A stop exits 0 beside a file that it has found damaged](stop-exits-0-beside-a-file-it-found-damaged.md)
 - [A stop exits 0 if an idle `NAME.db` was overwritten while its node ran](stop-passes-over-a-dormant-file.md)
 - [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
-- [A database that is undeleted with `--migrate` cannot be restored `--before-migration`](undeleted-canary-cannot-undo-its-migration.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
 
@@ -105,6 +103,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A harmless view slowed every statement](harmless-view-slows-every-statement.md)
 - [Status said "Healthy" just after writes were refused for room](healthy-after-a-refusal-for-room.md)
 - [Status said "Healthy" before a move out of a zone was over](healthy-before-a-move-out-of-a-zone-is-over.md)
+- [`migrate --release` and `--resume` did not say that they were not saved](migrate-hides-that-it-is-not-saved.md)
 - [A renewal took a key that TLS cannot use](renewal-takes-a-key-that-tls-cannot-use.md)
 - [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
 - [An upload failed for good above 78 GiB, or if the store was slow to complete it](huge-or-slow-upload-fails-for-good.md)
@@ -256,6 +255,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A rehearsal's token opened the real cluster](token-of-one-cluster-opens-another.md)
 - [An undelete forgot a later suspension, spent keys and the last restore](undelete-forgets-what-came-after-its-state.md)
 - [An undelete was refused for good while the nodes were still saving its last state](undelete-is-refused-while-its-copies-are-saved.md)
+- [A database that was undeleted with `--migrate` could not be restored `--before-migration`](undeleted-canary-cannot-undo-its-migration.md)
 - [The undo of a migration that a restore had run took back earlier ones too](undo-of-a-rerun-migration-goes-too-far.md)
 - [An undo passed over the databases that had been rescued since their restore](undo-passes-over-rescued-databases.md)
 - [A migration ran or skipped a foreign key's action without having asked for that](unmarked-file-of-another-tool-cascades.md)

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `migrate.TestAFileIsDueWhatItsNameWasChosenFor`.
 
-**Cost.** While a migration is paused, a creation reads the root twice more. A canary that is undeleted with `--migrate` counts as created with its file, as with a released one: undo that by its earlier bookmark.
+**Cost.** While a migration is paused, a creation reads the root twice more. It also caused [a refusal](undeleted-canary-cannot-undo-its-migration.md), since fixed.
 
 **Found by.** The tester of the operator's tools.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // interrupt gives some commands up while their leader waits for the bucket, and then lets it go on with them.
@@ -105,6 +104,11 @@ func TestAnUndeletedCanaryCanUndoItsMigration(t *testing.T) {
 	s.want(0, "", "db undelete acme --migrate")
 	s.wantRows("acme", 0)
 	s.want(0, "", "migrate --withdraw 002_drafts")
-	knownbug.Expect(t, "undeleted-canary-cannot-undo-its-migration",
-		s.node().Command(t, "db", "restore", "acme", "--before-migration", "002_drafts").Run())
+	s.exec("acme", insert, insert)
+	const undo = "db restore acme --before-migration 002_drafts"
+	s.want(0, "Restored acme", undo)
+	s.wantRows("acme", 1)
+	s.want(0, "does not have", undo)
+	s.want(0, "", undo+" --undo")
+	s.wantRows("acme", 2)
 }

@@ -163,6 +163,9 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		if err != nil {
 			return err
 		}
+		if source == c.Name {
+			f.bookmark = reached.Bookmark
+		}
 		if source == c.Name && !at.Latest() {
 			if err := cmp.Or(f.dropReceipt(), f.spendKeysOf(ctx, b, a, last.Database, since)); err != nil {
 				return err
@@ -302,7 +305,7 @@ func (b *Backup) createCopy(ctx context.Context, source string, c Copy, f *scrat
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
-	if err := f.migrate(ctx, b.o.Migrations, source, c, ""); err != nil {
+	if err := f.migrate(ctx, b.o.Migrations, source, c); err != nil {
 		return err
 	}
 	if err := b.create(ctx, tenants.Ref{Name: c.Name, ID: c.freeID}, f, settings, founded); err != nil {
@@ -341,6 +344,7 @@ type scratch struct {
 	*disk.Temp
 	room        io.Writer
 	life        uint64 // the group of which it is a copy, if another may have its name
+	bookmark    string // of its state, if the database that it becomes can be restored to that
 	pastUnknown bool   // see [Migrations]
 }
 

@@ -9,11 +9,11 @@ import (
 )
 
 // migrate gives a state the migrations that it lacks, if that was asked for, before any client can write to it.
-func (f *scratch) migrate(ctx context.Context, m Migrations, source string, c Copy, bookmark string) (err error) {
+func (f *scratch) migrate(ctx context.Context, m Migrations, source string, c Copy) (err error) {
 	if f.pastUnknown, err = m.Inherit(ctx, source, f.life, f.Temp); err != nil || !c.Migrate {
 		return err
 	}
-	return m.Prepare(ctx, c.Name, func() (*disk.Temp, error) { return f.Temp, nil }, f.room, bookmark)
+	return m.Prepare(ctx, c.Name, func() (*disk.Temp, error) { return f.Temp, nil }, f.room, f.bookmark)
 }
 
 // heirOf returns the group that has a life's name now, if that goes on from it, as after an undelete or a rescue. Or else

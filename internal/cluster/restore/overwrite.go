@@ -136,8 +136,8 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 			done = b.foresee(ctx, o, at, next.Mark)
 			return nil
 		}
-		f.life = heirOf(ctx, b, a, h.Database, cmp.Or(at.Time, next.Time), since)
-		if err := f.migrate(ctx, b.o.Migrations, o.Name, o.Copy, next.Bookmark); err != nil {
+		f.life, f.bookmark = heirOf(ctx, b, a, h.Database, cmp.Or(at.Time, next.Time), since), next.Bookmark
+		if err := f.migrate(ctx, b.o.Migrations, o.Name, o.Copy); err != nil {
 			return err
 		}
 		if f.pastUnknown {
