@@ -71,11 +71,20 @@ func (r *remote) printUsage(value any, page usage.Page) (err error) {
 	if err == nil && len(page.MissingCells) > 0 {
 		err = exitError{exitPartial, fmt.Errorf("the databases of cells %v are missing", page.MissingCells)}
 	} else if len(page.IncompleteDays) > 0 { // no other try would find more
-		fmt.Fprintf(r.errs, "A node has lost up to a minute of its counts on %s.\n", strings.Join(page.IncompleteDays, ", "))
+		fmt.Fprintf(r.errs, "Counts may have been lost, with a node or in a rescue, on %s.\n", someDays(page.IncompleteDays))
 	} else if err == nil && page.Incomplete {
 		err = exitError{exitPartial, errors.New("a part of the directory does not answer, or some sizes are not known yet; try again")}
 	}
 	return err
+}
+
+// someDays names days that are in order, or if they are many, their span.
+func someDays(days []string) string {
+	const most = 7
+	if len(days) <= most {
+		return strings.Join(days, ", ")
+	}
+	return fmt.Sprintf("%d days from %s to %s", len(days), days[0], days[len(days)-1])
 }
 
 func (r *remote) usageTable(reports []usage.Report) error {

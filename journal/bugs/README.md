@@ -103,6 +103,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A harmless view slowed every statement](harmless-view-slows-every-statement.md)
 - [Status said "Healthy" just after writes were refused for room](healthy-after-a-refusal-for-room.md)
 - [Status said "Healthy" before a move out of a zone was over](healthy-before-a-move-out-of-a-zone-is-over.md)
+- [Later pages of a ranking named no silent nodes](later-pages-of-a-ranking-name-no-silent-nodes.md)
 - [`migrate --release` and `--resume` did not say that they were not saved](migrate-hides-that-it-is-not-saved.md)
 - [A renewal took a key that TLS cannot use](renewal-takes-a-key-that-tls-cannot-use.md)
 - [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
@@ -199,6 +200,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A rescue returned to a history that had been given up, or obeyed its deletions](rescue-prefers-an-abandoned-history.md)
 - [A rescue revoked tokens without a word](rescue-revokes-tokens-without-a-word.md)
 - [No database could be rescued while a node of another cell was down](rescue-waits-for-an-unrelated-node.md)
+- [After a rescue of the directory, usage lacked whole days and did not say so](rescued-directory-hides-lost-usage.md)
 - [A restart with a slow clock ended the cluster's backup](restart-with-a-slow-clock-ends-the-backup.md)
 - [A whole cell that restarted without the root refused sign-ups](restarted-cell-refuses-sign-ups.md)
 - [An import that was restored over a namesake got all its migrations again](restore-in-place-forgets-an-imports-past.md)

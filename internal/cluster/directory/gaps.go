@@ -9,18 +9,18 @@ import (
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
-// Every shard lists the days on which some node has lost counts, so that a report needs no other cell.
+// Every shard lists the days on which counts may have been lost, so that a report needs no other cell.
 
 var gapsSchema = hrana.SQL(`CREATE TABLE IF NOT EXISTS usage_gaps (day INTEGER PRIMARY KEY)`)
 
-func addGap(day Day) []hrana.Statement {
-	return []hrana.Statement{gapsSchema, hrana.SQL(`INSERT OR IGNORE INTO usage_gaps VALUES (?)`, int64(day))}
+func addGap(day Day) hrana.Statement {
+	return hrana.SQL(`INSERT OR IGNORE INTO usage_gaps VALUES (?)`, int64(day))
 }
 
 // RecordGap tries each shard once, and returns those that may lack the day.
 func (d *Directory) RecordGap(ctx context.Context, day Day) []topology.Shard {
 	return work.Failing(d.shards(), fanOut, func(_ int, s topology.Shard) error {
-		_, err := d.OnShard(ctx, s, addGap(day)...)
+		_, err := d.OnShard(ctx, s, gapsSchema, addGap(day))
 		return err
 	})
 }
@@ -47,5 +47,16 @@ func (d *Directory) copyGaps(ctx context.Context, s topology.Shard) error {
 		_, err = d.step(ctx, *s.Heir, gapsSchema,
 			hrana.SQL(`INSERT OR IGNORE INTO usage_gaps SELECT value FROM json_each(?)`, results[1].Rows[0][0].Text()))
 	}
+	return err
+}
+
+// DoubtUsage lists every day that a report may cover, up to one. The survivor may have missed tallies and gaps of any
+// of them, since a node that was away writes its own when it returns.
+func (dr *Draft) DoubtUsage(ctx context.Context, today Day) error {
+	writes := []hrana.Statement{gapsSchema}
+	for day := today - DaysKept; day <= today; day++ {
+		writes = append(writes, addGap(day))
+	}
+	_, err := dr.directory.step(ctx, dr.shard.System, writes...)
 	return err
 }

@@ -19,6 +19,9 @@ func (r *rescue) rebuild(ctx context.Context, old topology.Shard, next topology.
 	if err != nil {
 		return err
 	}
+	if err := draft.DoubtUsage(ctx, directory.DayOf(r.Wall())); err != nil {
+		return err
+	}
 	listed, err := draft.Listed(ctx)
 	if err != nil {
 		return err

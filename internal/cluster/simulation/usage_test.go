@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -228,6 +229,56 @@ func TestUsageIsSplitAtMidnight(t *testing.T) {
 		r, err := d.ledger.Of(w.t.Context(), d.name, usage.Range{From: "1999-01-01"})
 		if err != nil || len(r.Days) != 2 || r.Days[0].Calls != 7 || r.Incomplete {
 			t.Errorf("it has %+v: %v", r, err)
+		}
+	})
+}
+
+func TestALaterPageOfARankingNamesTheSilentNodes(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		d := w.metered()
+		w.kill(w.byName[d.Nodes[0]])
+		var page usage.Page
+		w.eventually("it is ranked", func() (err error) {
+			page, err = d.ledger.Rank(w.t.Context(), directory.ByCalls, usage.Range{}, "1.a", 10)
+			return err
+		})
+		if len(page.Databases) != 1 || !slices.Equal(page.SilentNodes, d.Nodes[:1]) {
+			t.Errorf("it has %+v", page)
+		}
+	})
+}
+
+func TestUsageNamesTheDaysThatARescuedDirectoryMayLack(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	simulate(t, 1, 3, func(w *world) {
+		d, start := w.metered(), time.Now()
+		stale := w.byName[d.Nodes[2]]
+		setClocks(5*day, w.machines...)
+		d.used <- database.Usage{Calls: 7}
+		d.expect(7, 0)
+		w.settle()
+		w.kill(stale)
+		setClocks(7*day, w.machines...)
+		d.used <- database.Usage{Calls: 2}
+		w.eventually("the others have more", func() error {
+			if r, err := d.ledger.Of(w.t.Context(), d.name, usage.Range{}); err != nil || r.Calls != 9 {
+				return fmt.Errorf("it has %+v: %v", r, err)
+			}
+			return nil
+		})
+		lost := w.killAllBut([]*machine{stale})
+		setClocks(9*day, w.machines...)
+		w.start(stale)
+		w.eventually("it is rescued", func() error { return w.rescueAll(lost) })
+		p := w.running(stale)
+		ledger := usage.New(p.node.Fleet().Members, p.router, func() map[uint64]database.Usage { return nil })
+		for offset, want := range map[time.Duration]bool{5 * day: true, 7 * day: true, 9 * day: true, 10 * day: false} {
+			date := start.Add(offset).UTC().Format(time.DateOnly)
+			if r, err := ledger.Of(w.t.Context(), d.name, usage.Range{From: date, To: date}); err != nil || r.Incomplete != want {
+				t.Errorf("for %s it has %d calls and %+v: %v", date, r.Calls, r.Doubts, err)
+			}
 		}
 	})
 }

@@ -104,7 +104,7 @@ type Doubts struct {
 	// Incomplete says that there are IncompleteDays, or that the directory could not be asked for them. In a [Page] it may
 	// also say that the databases of the MissingCells are lacking, or that some were ranked without a size.
 	Incomplete bool `json:"incomplete,omitempty"`
-	// IncompleteDays are those on which a node has lost its last counts.
+	// IncompleteDays are those on which a node has lost its last counts, or of which a rescued directory may lack any.
 	IncompleteDays []string `json:"incomplete_days,omitempty"`
 	// SilentNodes may have counted more, which a later report will have unless they crash.
 	SilentNodes []string `json:"silent_nodes,omitempty"`

@@ -96,10 +96,16 @@ func parseDay(text string, open directory.Day) (directory.Day, error) {
 	return 0, fmt.Errorf("%w day %.40q: write it like 2027-01-31", outcome.ErrInvalid, text)
 }
 
+// tellEverywhere has all nodes pass on their verdicts, and returns those that do not answer.
+func (l *Ledger) tellEverywhere(ctx context.Context) []string {
+	silent := failingAt(ctx, l.Peers, topology.Names(l.members.View().Members()), callTell, rpc.None{})
+	slices.Sort(silent)
+	return silent
+}
+
 // flushEverywhere has all nodes write what they have counted, and returns those that did not.
 func (l *Ledger) flushEverywhere(ctx context.Context, group uint64) []string {
-	nodes := topology.Names(l.members.View().Members())
-	silent := failingAt(ctx, l.Peers, nodes, callTell, rpc.None{})
+	nodes, silent := topology.Names(l.members.View().Members()), l.tellEverywhere(ctx)
 	nodes = slices.DeleteFunc(nodes, func(node string) bool { return slices.Contains(silent, node) })
 	silent = append(silent, failingAt(ctx, l.Peers, nodes, callFlush, group)...)
 	slices.Sort(silent)
@@ -234,6 +240,8 @@ func (l *Ledger) Rank(ctx context.Context, by directory.Measure, r Range, after 
 	if after == "" {
 		page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
 		page.Incomplete = by == directory.BySize && !l.sizeAll(ctx)
+	} else { // to have them write now would move names between pages
+		page.SilentNodes = l.tellEverywhere(ctx)
 	}
 	l.doubt(ctx, &page.Doubts, "", p)
 	ranked, more, err := l.directory.Rank(ctx, by, p, last, limit)
