@@ -261,9 +261,9 @@ func TestANodeThatAnotherHearsIsNotLost(t *testing.T) {
 	})
 }
 
-// documented returns the first block of commands under a heading of docs/guarantees.md.
+// documented returns the first block of commands under a heading of docs/failures.md.
 func documented(t *testing.T, heading string) (lines []string) {
-	text, err := os.ReadFile("../../docs/guarantees.md")
+	text, err := os.ReadFile("../../docs/failures.md")
 	_, section, _ := strings.Cut(string(text), "\n## "+heading+"\n")
 	_, block, _ := strings.Cut(section, "\n\n    ")
 	block, _, _ = strings.Cut(block, "\n\n")
@@ -288,7 +288,7 @@ func TestTheDocumentedRescue(t *testing.T) {
 	f.awaitDown(via, lost...)
 	stop := f.write(f.databases, f.Others(lost...), 10*time.Millisecond)
 	f.must(f.command(via, "db rescue --all --accept-data-loss", 3, "--lost n1,n2", "salvage"))
-	for _, line := range documented(t, "When a majority is lost for good") {
+	for _, line := range documented(t, "When databases have lost their majority") {
 		if line == "status" {
 			f.Eventually("repair is done", func() error { return f.command(via, line, 0) })
 		}

@@ -415,7 +415,7 @@ func (s *storm) removeDrained(n *node) {
 	s.expectExit(n, 0, "its removal")
 }
 
-// purgePrecautions does as docs/operations.md says with the copies that a late return from an outage
+// purgePrecautions does as docs/failures.md says with the copies that a late return from an outage
 // may leave, and reports whether there were none. Any other copy still keeps its node from being removed.
 func (s *storm) purgePrecautions(n *node) (none bool) {
 	var list struct {

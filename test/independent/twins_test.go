@@ -431,7 +431,7 @@ func differ(script []request, want, got []string) string {
 
 const anyError, partly = "any error", "; the statements before it have committed"
 
-// A stock is one connection of stock SQLite, with the differences that docs/clients.md names: a transaction
+// A stock is one connection of stock SQLite, with the differences that docs/ names: a transaction
 // whose COMMIT or script fails is rolled back, and after any rollback that the client did not ask for, its
 // statements fail until it ends that transaction or begins another.
 type stock struct {
