@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,7 +18,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -56,73 +56,16 @@ func (h heldRequest) status() int {
 	return response.StatusCode
 }
 
-func TestEveryRouteRefusesATokenThatHasEndedInAnyWay(t *testing.T) {
-	secret, _ := newSecret(t)
-	admin := auth.Claims{Admin: true}
-	signed := func() (string, error) { return secret.Sign(admin, time.Hour) }
-	byID := func(id string) auth.Revoked { return auth.Revoked{IDs: []string{id}} }
-	for name, way := range map[string]struct {
-		make func() (string, error)
-		end  func(id string) auth.Revoked
-	}{
-		"expired": {
-			func() (string, error) { return secret.Sign(admin, 5*time.Second) },
-			func(string) auth.Revoked { time.Sleep(6 * time.Second); return auth.Revoked{} },
-		},
-		"revoked by its id":                   {signed, byID},
-		"revoked by the first half of its id": {signed, func(id string) auth.Revoked { return byID(id[:26]) }},
-		"revoked, and dropped from the list": {signed, func(string) auth.Revoked {
-			return auth.Revoked{Through: time.Now().Add(2 * time.Hour).Unix()}
-		}},
-		"made by a cluster whose revocations are unknown": {
-			func() (string, error) { return secret.Issue(auth.Claims{Admin: true, Cluster: "former"}, time.Hour) },
-			func(string) auth.Revoked { return auth.Revoked{}.Of("present") },
-		},
-		"revoked as an earlier release's": {
-			func() (string, error) {
-				claims := jwt.MapClaims{"admin": true, "jti": strings.Repeat("A", 26), "exp": time.Now().Add(time.Hour).Unix()}
-				return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(secret.Key("token"))
-			},
-			func(string) auth.Revoked { return byID(auth.EarlierAdmin) },
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := new(fakeCluster)
-			f := start(t, Options{
-				Secret: secret, Cluster: c, Backup: new(restore.Backup), Usage: new(usage.Ledger),
-				Routes: new(migrate.Migrator).Routes(), Gatherer: prometheus.NewRegistry(),
-			})
-			routes := slices.AppendSeq([]string{
-				"POST /db/acme/v2/pipeline", "POST /db/acme/v3/pipeline", "POST /db/acme/v3/cursor",
-			}, maps.Keys(f.server.administration()))
-			token, err := way.make()
-			check(t, err)
-			held := map[string]heldRequest{}
-			for _, route := range routes {
-				if !strings.HasPrefix(route, "GET ") {
-					if held[route] = f.hold(route, token); held[route].status() != http.StatusContinue {
-						t.Errorf("%s did not wait for its body", route)
-					}
-				}
-			}
-			socket := f.hello(token, "hello_ok")
-			socket.await(socket.send(`"open_stream","stream_id":1`), "response_ok")
-			c.known.SetRevoked(way.end(auth.IDOf(token)))
-			socket.await(socket.send(`"execute","stream_id":1,"stmt":{"sql":"SELECT 1"}`), "UNAUTHORIZED")
-			f.hello(token, "UNAUTHORIZED")
-			for route, request := range held {
-				io.WriteString(request.Conn, "{}")
-				if status := request.status(); status != http.StatusUnauthorized {
-					t.Errorf("%s, with a late body: %d", route, status)
-				}
-			}
-			for _, route := range routes {
-				if status := f.hold(route, token).status(); status != http.StatusUnauthorized {
-					t.Errorf("%s: %d", route, status)
-				}
-			}
-		})
+// The list is the rows of node.TestEveryRouteRefusesATokenThatHasEndedInAnyWay.
+func TestEveryRouteIsListed(t *testing.T) {
+	f := start(t, Options{
+		Backup: new(restore.Backup), Usage: new(usage.Ledger),
+		Routes: new(migrate.Migrator).Routes(), Gatherer: prometheus.NewRegistry(),
+	})
+	listed, err := os.ReadFile("testdata/routes.txt")
+	check(t, err)
+	if want := strings.Join(slices.Sorted(maps.Keys(f.server.administration())), "\n") + "\n"; string(listed) != want {
+		t.Errorf("testdata/routes.txt should be:\n%s", want)
 	}
 }
 

@@ -19,7 +19,7 @@ Status: fixed
 its commit, for each line of a cursor and each piece of a file, and before an import is published. A transaction remembers its tokens. `db revoke` and a deletion tell the cell to end running calls.
 Ids also match by their random part, and what can only be a cut id is refused. [The decision](../decisions/judging-tokens.md) has the choices.
 
-**Test.** `api.TestEveryRouteRefusesATokenThatHasEndedInAnyWay`, `TestAnExportOrACreationEndsWithItsToken`; `database.TestALeaderJudgesATokenInEveryWay`, `TestARunningCallEndsWithItsToken`,
+**Test.** `node.TestEveryRouteRefusesATokenThatHasEndedInAnyWay`; `api.TestAnExportOrACreationEndsWithItsToken`; `database.TestALeaderJudgesATokenInEveryWay`, `TestARunningCallEndsWithItsToken`,
 `TestATransactionEndsWithTheRevocationOfAnyOfItsTokens`; `security.TestACursorEndsWithItsTokenOrASuspension`; `auth.TestAPartOfAnIDRevokesItsTokenOrIsRefused`.
 
 **Cost.** 25 bytes in each forwarded call, from cluster version 3 on. A cursor that is read for over 0.1 s makes an empty call at most that often. A token must outlast its export or import.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Both checks are one function.
 
-**Test.** `api.TestEveryRouteRefusesATokenThatHasEndedInAnyWay`.
+**Test.** `node.TestEveryRouteRefusesATokenThatHasEndedInAnyWay`.
 
 **Cost.** None known.
