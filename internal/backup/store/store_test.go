@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -282,18 +283,33 @@ func TestAHugeObjectTakesLargerPartsAndNotMore(t *testing.T) {
 	}
 }
 
+// An ending is a reader that has nothing, and says when it is asked.
+type ending func()
+
+func (f ending) Read([]byte) (int, error) {
+	f()
+	return 0, io.EOF
+}
+
 func TestAStoreMayBeSilentWhileItCompletesAnUpload(t *testing.T) {
 	defer func(was time.Duration) { stall = was }(stall)
-	stall = 3 * time.Second
-	silence := stall + time.Second
-	s := behind(t, storetest.Start(t), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-		if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
-			time.Sleep(silence)
-		}
-		store.ServeHTTP(w, r)
-	})
-	if err := s.Put(t.Context(), "a", bytes.NewReader(make([]byte, partSize+1))); err != nil {
-		t.Error(err)
+	const shortStall = 3 * time.Second
+	b, completions := storetest.Start(t), new(atomic.Int32)
+	openWith := func(limit time.Duration) *s3 {
+		stall = limit
+		return behind(t, b, func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") && limit == shortStall {
+				completions.Add(1)
+				time.Sleep(shortStall + time.Second)
+			}
+			store.ServeHTTP(w, r)
+		}).(*s3)
+	}
+	// The parts may take as long as the machine needs. The short limit comes into force once the last has been stored.
+	s, hasty := openWith(time.Hour), openWith(shortStall)
+	parts := io.MultiReader(bytes.NewReader(make([]byte, 2*partSize)), ending(func() { *s = *hasty }))
+	if err := s.Put(t.Context(), "a", parts); err != nil || completions.Load() == 0 {
+		t.Errorf("after %d silent completions: %v", completions.Load(), err)
 	}
 }
 
