@@ -157,10 +157,7 @@ func TestWitnessesGoWithTheirPacks(t *testing.T) {
 }
 
 func TestAReaderWaitsForANewLeadersMend(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 0, 2, 1)
-		g := w.groups[0]
-		w.write(g, 100)
+	afterOneWrite(t, func(t *testing.T, w *world, g *group) {
 		w.set(func() { w.stuck = true })
 		w.crash(0)
 		w.write(g, 100)

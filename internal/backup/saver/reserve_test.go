@@ -60,10 +60,7 @@ func TestFollowersKeepWhatALeaderThatAloneLacksTheStoreHasNotSaved(t *testing.T)
 
 // An election takes an index after the chain's last, and says nothing of the file.
 func TestAReserveJoinsAChainThatEndsBeforeAnElection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWorld(t, 0, 2, 1)
-		g := w.groups[0]
-		w.write(g, 100)
+	afterOneWrite(t, func(t *testing.T, w *world, g *group) {
 		time.Sleep(2 * packEvery)
 		w.elect(g, 0)
 		time.Sleep(4 * packEvery)

@@ -119,11 +119,18 @@ func TestOneUploadForAllDatabasesAndOneLogForEach(t *testing.T) {
 	})
 }
 
-func TestWhatIsGoneFromTheLogIsAListedGapForADay(t *testing.T) {
+// afterOneWrite runs a scene on two nodes, whose only database has had a small write.
+func afterOneWrite(t *testing.T, scene func(*testing.T, *world, *group)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 0, 2, 1)
 		g := w.groups[0]
 		w.write(g, 100)
+		scene(t, w, g)
+	})
+}
+
+func TestWhatIsGoneFromTheLogIsAListedGapForADay(t *testing.T) {
+	afterOneWrite(t, func(t *testing.T, w *world, g *group) {
 		time.Sleep(packEvery)
 		w.write(g, 100)
 		w.write(g, 100)

@@ -67,14 +67,20 @@ func TestARegroupingTakesFromTheArchiveWhatHasRottedInTheSpool(t *testing.T) {
 	})
 }
 
+// damageAWaitingPack begins an outage, in which two packs are made and the first is damaged.
+func (w *world) damageAWaitingPack(damage func(string)) (endOutage func()) {
+	w.writeForGood(w.groups[1])
+	endOutage = w.outage()
+	w.write(w.groups[0], 3000)
+	time.Sleep(packEvery)
+	w.writeForGood(w.groups[1])
+	damage(w.nodes[0].spoolFiles()[1])
+	return endOutage
+}
+
 func TestAPackThatRotsWhileItWaitsIsMendedFromTheLog(t *testing.T) {
 	withEachDamage(t, func(w *world, damage func(string)) {
-		w.writeForGood(w.groups[1])
-		end := w.outage()
-		w.write(w.groups[0], 3000)
-		time.Sleep(packEvery)
-		w.writeForGood(w.groups[1])
-		damage(w.nodes[0].spoolFiles()[1])
+		end := w.damageAWaitingPack(damage)
 		end()
 		time.Sleep(2 * watchEvery)
 		w.wantWhole()
@@ -98,12 +104,7 @@ func TestARepeatedUploadDoesNotReplaceASoundPack(t *testing.T) {
 
 func TestARottenLeftoverCostsNoOtherPack(t *testing.T) {
 	withEachDamage(t, func(w *world, damage func(string)) {
-		w.writeForGood(w.groups[1])
-		end := w.outage()
-		w.write(w.groups[0], 3000)
-		time.Sleep(packEvery)
-		w.writeForGood(w.groups[1])
-		damage(w.nodes[0].spoolFiles()[1])
+		end := w.damageAWaitingPack(damage)
 		w.restart(0)
 		end()
 		time.Sleep(2 * watchEvery)

@@ -298,7 +298,8 @@ func TestNoCreationSucceedsThatARebuiltShardLacks(t *testing.T) {
 // lostAreOff is true of every node that these tests name as lost.
 const lostAreOff = rescue.LostAreOff
 
-func TestARescueThatCannotFenceChangesNothing(t *testing.T) {
+// withTwoOrThreeOfFiveLost runs a scene for each count. p has survived.
+func withTwoOrThreeOfFiveLost(t *testing.T, scene func(w *world, p *process, lost []string, count int)) {
 	t.Parallel()
 	for _, count := range []int{2, 3} {
 		simulate(t, 1, 5, func(w *world) {
@@ -306,42 +307,41 @@ func TestARescueThatCannotFenceChangesNothing(t *testing.T) {
 			w.settle()
 			p, lost := w.running(w.machines[0]), w.killAllBut(w.machines[:5-count])
 			time.Sleep(5 * time.Second)
-			_, err := p.node.RescueAll(p.ctx, "", lost)
-			if count == 2 {
-				must(t, err)
-				return
-			}
-			_, one := p.node.Rescue(p.ctx, cluster.Ref{Name: "_root"}, "", lost)
-			for _, err := range []error{err, one, p.node.Remove(p.ctx, lost[0], lost)} {
-				if !errors.Is(err, cluster.ErrRefused) || !strings.Contains(err.Error(), "--lost-are-off") {
-					t.Errorf("with three of five lost, it says %v", err)
-				}
-			}
-			w.locked(func() {
-				if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.retired }) {
-					t.Error("a disk was given up")
-				}
-			})
+			scene(w, p, lost, count)
 		})
 	}
 }
 
-func TestARescueSaysWhomItCouldNotFence(t *testing.T) {
-	t.Parallel()
-	for _, count := range []int{2, 3} {
-		simulate(t, 1, 5, func(w *world) {
-			w.fill(20)
-			w.settle()
-			p, lost := w.running(w.machines[0]), w.killAllBut(w.machines[:5-count])
-			time.Sleep(5 * time.Second)
-			must(t, w.rescueAll(lost))
-			time.Sleep(5 * time.Second)
-			warning := p.node.Unfenced(p.ctx, lost)
-			if strings.Contains(warning, strings.Join(lost, ", ")) != (count == 3) || count == 2 && warning != "" {
-				t.Errorf("with %d of five lost, it says %q", count, warning)
+func TestARescueThatCannotFenceChangesNothing(t *testing.T) {
+	withTwoOrThreeOfFiveLost(t, func(w *world, p *process, lost []string, count int) {
+		_, err := p.node.RescueAll(p.ctx, "", lost)
+		if count == 2 {
+			must(t, err)
+			return
+		}
+		_, one := p.node.Rescue(p.ctx, cluster.Ref{Name: "_root"}, "", lost)
+		for _, err := range []error{err, one, p.node.Remove(p.ctx, lost[0], lost)} {
+			if !errors.Is(err, cluster.ErrRefused) || !strings.Contains(err.Error(), "--lost-are-off") {
+				t.Errorf("with three of five lost, it says %v", err)
+			}
+		}
+		w.locked(func() {
+			if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.retired }) {
+				t.Error("a disk was given up")
 			}
 		})
-	}
+	})
+}
+
+func TestARescueSaysWhomItCouldNotFence(t *testing.T) {
+	withTwoOrThreeOfFiveLost(t, func(w *world, p *process, lost []string, count int) {
+		must(t, w.rescueAll(lost))
+		time.Sleep(5 * time.Second)
+		warning := p.node.Unfenced(p.ctx, lost)
+		if strings.Contains(warning, strings.Join(lost, ", ")) != (count == 3) || count == 2 && warning != "" {
+			t.Errorf("with %d of five lost, it says %q", count, warning)
+		}
+	})
 }
 
 // Two of its nodes are lost after it has been founded, and the directory hears of it after the rescue.
