@@ -46,7 +46,7 @@ Those that are not listed are as strict as before, or stricter.
 
 | Change | Verdict |
 |---|---|
-| The restart in `large.TestAWriteThatIsStagedEndsNoSnapshot` | Weaker. Without it, one report of 14 still got `NOT_APPLIED` at 8a75f949, before the write was answered. [That remainder](../bugs/staging-ends-reports.md) had no expected failure, and the test did not check that its write succeeds |
+| The restart in `large.TestAWriteThatIsStagedEndsNoSnapshot` | Weaker. Without it, one report of 14 still got `NOT_APPLIED` at 8a75f949, before the write was answered. [That remainder](../bugs/staging-ends-reports.md) had no expected failure, and the test did not check that its write succeeds. It now runs both with and without the restart, and checks the write and the rows |
 | f1534111: `sim.TestASlowVoterCostsNoWrites` replaced an expected failure | Sound: it fails with the fix turned off. The old test was about a learner, and is back with the same checks for [that open bug](../bugs/slow-learner-has-writes-refused.md) |
 | 427108bf: a migration's limit is timed by CPU | Strict enough: the limit is on CPU time, the factor is still three, and a lower bound is new. The wall clock gets ten minutes, not 90 s |
 | The comparison with stock SQLite accepts `OUTCOME_UNKNOWN` for a lone `COMMIT` or `ROLLBACK` | Strict enough: only that one message, and only where stock SQLite has no transaction either. It does not check that the stream is new |

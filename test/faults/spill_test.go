@@ -2,11 +2,8 @@ package faults
 
 import (
 	"fmt"
-	"net/http"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -40,7 +37,7 @@ func TestMajorityLostInALargeWrite(t *testing.T) {
 				SELECT i+1 FROM n WHERE i < %d) INSERT INTO t SELECT randomblob(1<<20) FROM n`, megabytes))
 			ended <- err
 		}()
-		for metric(t, survivor, "log_bytes")+metric(t, survivor, "log_spilled_bytes") < 2*logLimit {
+		for survivor.Metric(t, "log_bytes")+survivor.Metric(t, "log_spilled_bytes") < 2*logLimit {
 			if len(ended) > 0 {
 				return fmt.Errorf("it ended first, with %v", <-ended)
 			}
@@ -57,7 +54,7 @@ func TestMajorityLostInALargeWrite(t *testing.T) {
 				return err
 			})
 		}
-		t.Logf("%.0f bytes are spilled", metric(t, survivor, "log_spilled_bytes"))
+		t.Logf("%.0f bytes are spilled", survivor.Metric(t, "log_spilled_bytes"))
 		survivor.Kill()
 		survivor.Start()
 	}
@@ -94,18 +91,4 @@ func createWithTable(c *harness.Cluster, name string) (all []*harness.Node, lead
 		all = append(all, c.Node(r.Node))
 	}
 	return all, c.Node(d.Leader)
-}
-
-func metric(t *testing.T, n *harness.Node, name string) float64 {
-	t.Helper()
-	var page []byte
-	if err := n.Admin(http.MethodGet, "/metrics", nil, &page); err != nil {
-		t.Fatal(err)
-	}
-	line := regexp.MustCompile(`(?m)^flotilla_` + name + ` (.*)$`).FindSubmatch(page)
-	if line == nil {
-		t.Fatalf("%s has no metric %s", n, name)
-	}
-	value, _ := strconv.ParseFloat(string(line[1]), 64)
-	return value
 }
