@@ -20,8 +20,13 @@ const (
 	spooledPerLimit = 4
 )
 
-// maxSpooledSteps is less than a database's share of files, or a call could be told to retry for ever.
-const maxSpooledSteps = 16
+const (
+	// maxSpoolFiles is less than a database's share of files, or a call could be told to retry for ever.
+	// It matters only beside old nodes, which need one for each step.
+	maxSpoolFiles = 16
+	// smallStep is not worth spooling.
+	smallStep = 2 << 10
+)
 
 var errCursorTooLarge = &sqlite.Error{Code: errResultTooLarge.Code,
 	Message: "the cursor's rows would pass their limit; ask for them in several parts. " +
@@ -48,14 +53,18 @@ func (m *Manager) OpenSpooled(id string) (io.ReadCloser, int64, error) { return 
 // maySpool needs the cluster's version, since the node that has the client must know what to do.
 func (x *executor) maySpool() bool {
 	c := x.call
-	return (c.Kind == Cursor || c.marked(cursorMark)) && len(x.spooled) < maxSpooledSteps && x.m.options.MayStage()
+	return (c.Kind == Cursor || c.marked(cursorMark)) && len(x.spooled) < maxSpoolFiles && x.m.options.MayStage()
 }
 
 // crowds reports whether a step's rows should be spooled, with so many bytes more. The last eighth of the response is left
-// for further steps. Small ones stay there, so a result that fits takes few files.
+// for further steps. Small ones stay there, so a result that fits takes few files, unless many have yet to come.
 func (x *executor) crowds(more int) bool {
 	size, limit := x.out.Len()+more, x.m.options.MaxResultSize
-	return size > limit-limit/8 && size-x.out.Settled() > limit/64
+	step, toCome := size-x.out.Settled(), x.steps-x.at.step
+	if step > limit/64 {
+		return size > limit-limit/8
+	}
+	return step > smallStep && size > max(limit/2, limit-toCome*2*smallStep) && !x.call.OldNodes
 }
 
 // roomForValue is makeRoom for a value of a row. One that belongs in a file is never whole in memory.
@@ -80,23 +89,28 @@ func (x *executor) rowOrRest(s *sqlite.Stmt, width int) (ended bool, err error) 
 }
 
 func (x *executor) spoolRest(s *sqlite.Stmt, width int) error {
-	o := &x.m.options
-	file, err := x.m.spool.Create(x.call.Group, x.source.Scratch(o.TempSpace.Take))
-	if err != nil {
-		return x.spoolFailed(err)
+	o, before := &x.m.options, x.spooledBytes
+	first := len(x.spooled) == 0 || x.call.OldNodes
+	if first {
+		file, err := x.m.spool.Create(x.call.Group, x.source.Scratch(o.TempSpace.Take))
+		if err != nil {
+			return x.spoolFailed(err)
+		}
+		x.spooled, x.spooledUsed = append(x.spooled, file), before
 	}
-	x.spooled = append(x.spooled, file)
-	before := x.spooledBytes
-	if err = x.rowsTo(file, s, width); err == nil {
+	file := x.spooled[len(x.spooled)-1]
+	err := x.rowsTo(file, s, width)
+	if err == nil {
 		err = x.spoolFailed(file.Flush())
 	}
-	if err != nil {
+	if err == nil {
+		x.out.Spooled(hrana.Spooled{ID: file.ID, Node: o.Node, Size: x.spooledBytes - before, Skip: before - x.spooledUsed})
+		x.spooledUsed = x.spooledBytes
+	} else if first {
 		x.spooled = x.spooled[:len(x.spooled)-1]
 		file.Close()
-		return err
 	}
-	x.out.Spooled(hrana.Spooled{ID: file.ID, Node: o.Node, Size: x.spooledBytes - before})
-	return nil
+	return err
 }
 
 // spoolFailed halts the call for any error of its file, which is no result of the statement.

@@ -83,6 +83,8 @@ type executor struct {
 	vain        Intent // see foresee
 	refusedOne  bool   // a statement of this call has met the stream's ending, or caused it
 	refusedOff  bool   // a request was refused as in vain, and the call has a PRAGMA foreign_keys = OFF
+	idleOff     bool   // see leavesIdleOff
+	failed      bool   // a request or a step has
 	changed     bool   // the call has had an INSERT, an UPDATE or a DELETE
 	storedRead  int    // see [Intent]
 
@@ -108,6 +110,7 @@ type executor struct {
 	// The call's files of rows, and how much it has written to them: see cursor.go.
 	spooled      []*spool.File
 	spooledBytes int64
+	spooledUsed  int64        // spooledBytes after the last step that has succeeded
 	drain        func() error // moves out to one of them, while that has its rows
 	drained      int          // of the present row
 }
@@ -234,7 +237,7 @@ func (x *executor) runRequests(t *tenant, j *job) (txn *transaction, ended error
 		x.at = position{request: i + 1}
 		x.request(&x.pipeline.Requests[i])
 	}
-	x.onlyRead = x.onlyRead && x.conn.Commits() == x.commits
+	x.onlyRead, x.idleOff = x.onlyRead && x.conn.Commits() == x.commits, x.leavesIdleOff()
 	return x.end(), nil
 }
 
@@ -243,6 +246,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.streamState, x.halt = stateOf(c.txn), nil
 	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
 	x.onlyRead, x.commitUnrecorded, x.stuck = true, false, false
+	x.idleOff, x.failed = false, false
 	x.bill.RowsWritten, x.bill.RowsReturned = 0, 0
 	x.offClock, x.mask = false, x.call.maskErrors(&x.stream, &x.pipeline)
 	x.vain, x.refusedOne, x.refusedOff, x.changed, x.storedRead = x.foresee(), false, false, false, 0
@@ -373,7 +377,7 @@ func (x *executor) fail(err error) { x.failWith(x.out.Fail, err) }
 
 // failWith says so if the request has committed anything, or its client would send all of it again.
 func (x *executor) failWith(write func(code, message string), err error) {
-	x.onlyRead, x.offClock = false, true
+	x.onlyRead, x.offClock, x.failed = false, true, true
 	code, message := x.describeError(err)
 	// Most libraries show only the message. Who builds a batch step by step sees each one's result.
 	if x.partly && message != code && (x.steps == 0 || x.stream.client != AnyClient) {

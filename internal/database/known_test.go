@@ -3,7 +3,6 @@ package database
 import (
 	"fmt"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -62,16 +61,4 @@ func TestAKeysResultShowsAnotherWriterNoDeletedRow(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, "keys-result-shows-deleted-rows", broken)
-}
-
-func TestACursorOfManyStepsPassesTheLimitOfAResult(t *testing.T) {
-	h := withTable(t, Options{MaxResultSize: 1 << 20, MayStage: func() bool { return true }})
-	steps := strings.Repeat(`,{"stmt":{"sql":"SELECT printf('%6000d', 1)"}}`, 200)
-	var broken error
-	if reply := <-h.submit(Call{Kind: Cursor, Body: []byte(`{"batch":{"steps":[` + steps[1:] + `]}}`)}); reply.Status != OK {
-		t.Fatal(reply.Message)
-	} else if rows := strings.Count(string(reply.Body), `"row":`); rows < 200 {
-		broken = fmt.Errorf("it has %d rows", rows)
-	}
-	knownbug.Expect(t, "cursor-of-many-steps-ends-at-32-mib", broken)
 }

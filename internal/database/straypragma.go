@@ -34,6 +34,16 @@ func (x *executor) noteRefusedOff() {
 	}
 }
 
+// scriptLeavesOff reports whether the call is one request, as of executeMultiple(), that ends with foreign keys off.
+func (x *executor) scriptLeavesOff() bool { return x.vain.LeavesKeysOff() && x.vain.requests == 1 }
+
+// leavesIdleOff reports whether such a script has run to its end, and its stream's, with no use for its OFF.
+// That can then be meant only for later calls.
+func (x *executor) leavesIdleOff() bool {
+	return x.scriptLeavesOff() && (x.phase == closed || x.call.marked(lastMark)) && !x.vain.isDump() &&
+		!x.failed && x.halt == nil && x.conn.Fault() == nil && x.conn.Refills().OffWasIdle()
+}
+
 // wordForOthers returns what the call that has run means for its client's other streams.
 func (x *executor) wordForOthers() sqlite.KeysWord {
 	s, word := &x.stream, x.conn.Refills().KeysWord()
@@ -46,10 +56,10 @@ func (x *executor) wordForOthers() sqlite.KeysWord {
 		return sqlite.KeysMissed
 	case word == sqlite.KeysOn, x.vain.isDump():
 		return word
-	case s.session.NoForeignKeys && x.vain.leavesKeysOff && unaware,
+	case x.idleOff, s.session.NoForeignKeys && x.vain.leavesKeysOff && unaware,
 		s.client.dropsStreams() && (used || s.session.NoForeignKeys && word == sqlite.KeysOff && s.inTransaction()):
 		return sqlite.KeysMissed
-	case used && x.vain.leavesKeysOff && x.vain.requests == 1 && x.vain.keysOffOutside: // as of executeMultiple()
+	case used && x.scriptLeavesOff():
 		return sqlite.KeysOff
 	case used:
 		return sqlite.KeysOn

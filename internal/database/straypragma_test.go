@@ -20,6 +20,10 @@ func TestNoActionRunsForAClientWhosePragmaWasRefusedOrDropped(t *testing.T) {
 		"refused":           func(c *client) { c.expect("SQLITE_MISUSE ok", keysOff, closeStream) },
 		"in Go's pool":      func(c *client) { c.expectFrom(GoDriver, "ok", used) },
 		"of the serverless": func(c *client) { c.expectFrom(Serverless, "ok", used) },
+		"in a script that had no use for it": func(c *client) {
+			c.expect("ok ok", sequence(keysOff+"; UPDATE p SET name = 'b'; CREATE TABLE d(id, name); INSERT INTO d SELECT * FROM p"), closeStream)
+		},
+		"in a script that only reads": func(c *client) { c.expect("ok ok", sequence(keysOff+"; SELECT 1"), closeStream) },
 		"ahead of a native transaction that is rolled back": func(c *client) {
 			c.expectFrom(Native, "ok", sequence(keysOff+"; BEGIN"))
 			c.expectFrom(Native, "ok ok", "ROLLBACK", closeStream)
@@ -65,7 +69,11 @@ func TestActionsRunForAClientThatCannotTakeForeignKeysToBeOff(t *testing.T) {
 		{0, []string{sequence(keysOff + ";" + update + ";" + keysOn), closeStream}},
 		{0, []string{sequence("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCREATE TABLE d(a);\nINSERT INTO d VALUES('select');\nCREATE VIEW w AS SELECT 1;\nCOMMIT;"), closeStream}},
 		{0, []string{keysOff, update, closeStream}},
-		{0, []string{sequence(keysOff + ";" + update), closeStream}},
+		{0, []string{sequence(keysOff + "; CREATE TABLE n(id INTEGER PRIMARY KEY, name); INSERT INTO n SELECT * FROM p; DROP TABLE p; ALTER TABLE n RENAME TO p"), closeStream}},
+		{0, []string{sequence(keysOff + "; DELETE FROM p; INSERT INTO p VALUES (1, 'b')"), closeStream}},
+		{0, []string{sequence(keysOff + "; UPDATE c SET p = 1"), closeStream}},
+		{0, []string{sequence(keysOff + "; ALTER TABLE p ALTER COLUMN name TO name TEXT"), closeStream}},
+		{0, []string{sequence(keysOff + "; CREATE TABLE c(a); DROP TABLE p"), closeStream}}, // which stops early
 		{0, []string{sequence(keysOff + ";" + update)}},
 		{7, []string{sequence(keysOff + ";" + update), closeStream}},
 		{7, []string{keysOff, closeStream}},
@@ -127,12 +135,15 @@ func TestADatabaseThatIsClosedRemembersItsClients(t *testing.T) {
 
 func TestARefillAfterAScriptThatLeftForeignKeysOffKeepsTheChildren(t *testing.T) {
 	h := newFamily(t, "CASCADE")
-	h.expect("ok ok", sequence(keysOff+"; UPDATE p SET name = 'b'; CREATE TABLE copy AS SELECT * FROM p"), closeStream)
-	h.expect("SQLITE_CONSTRAINT 1 ok", "DELETE FROM p", "SELECT count(*) FROM c", closeStream)
+	h.expect("ok ok", sequence(keysOff+"; UPDATE c SET p = 1; CREATE TABLE copy AS SELECT * FROM p"), closeStream)
+	for _, sql := range []string{"DELETE FROM p", "REPLACE INTO p SELECT * FROM copy", "DELETE FROM p WHERE id IN (SELECT id FROM copy)"} {
+		h.expect("SQLITE_CONSTRAINT 1 ok", sql, "SELECT count(*) FROM c", closeStream)
+	}
+	h.expect("ok ok", "REPLACE INTO p SELECT id + 1, name FROM copy", closeStream) // which sets off no action
 
 	var broken error
-	if reply := <-h.client().send("REPLACE INTO p SELECT * FROM copy", closeStream); !bytes.Contains(reply.Body, []byte("SQLITE_CONSTRAINT")) {
-		broken = errors.New("a REPLACE has cascaded")
+	if reply := <-h.client().send("DELETE FROM p WHERE id = 1", closeStream); !bytes.Contains(reply.Body, []byte("SQLITE_CONSTRAINT")) {
+		broken = errors.New("a DELETE has cascaded")
 	}
 	knownbug.Expect(t, "script-leaves-foreign-keys-off-for-no-later-call", broken)
 }

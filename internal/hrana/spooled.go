@@ -15,6 +15,9 @@ type Spooled struct {
 	Node string `json:"node"`
 	// Size is that of their lines, in bytes. Release 0.1.0 leaves it out.
 	Size int64 `json:"size"`
+	// Skip is how many bytes of steps that have failed lie between them and the rows of the last step with the same ID.
+	// Steps share a file only from format.Third on.
+	Skip int64 `json:"skip,omitempty"`
 }
 
 // Spooled adds one in the place of a row.

@@ -390,7 +390,7 @@ func (c *Conn) Leave() Session {
 		c.fault, c.guard.configures = cmp.Or(c.fault, err), false
 	}
 	c.flagsSet, c.spilling.spilled = false, c.spilling.spilled && !c.Autocommit()
-	c.guard.sighting, c.notUndone = sighting{}, nil // whose texts can be long, and are in no account
+	c.guard.sighting, c.notUndone, c.refill.underOff = sighting{}, nil, underOff{} // whose texts can be long, and are in no account
 	return s
 }
 

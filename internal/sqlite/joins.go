@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -77,6 +78,32 @@ func hiddenAmong(c *Conn, tables []string) (string, error) {
 		}
 	}
 	return "", nil
+}
+
+// areCommon reports whether a statement means only common table expressions of its own by the hidden tables that it may
+// join. Only SQLite knows their scope, so it is given the statement with other names in their place, which no table has.
+func areCommon(c *Conn, sql []byte) bool {
+	if w := sqltext.Words(sql); w.Take("CREATE") && !w.Take("TABLE") {
+		return false // SQLite would not look for its tables until it is used
+	}
+	others := map[string]string{}
+	for _, name := range joinedByName(sql) {
+		if hidden, err := hiddenAmong(c, []string{name}); err != nil {
+			return false
+		} else if hidden != "" {
+			others[name] = " [" + rand.Text() + "] "
+		}
+	}
+	var renamed []byte
+	for w := sqltext.Words(sql); len(w) > 0; {
+		from := w
+		if other, found := others[sqltext.Upper(w.Name())]; found {
+			renamed = append(renamed, other...)
+		} else {
+			renamed = append(renamed, from[:len(from)-len(w)]...)
+		}
+	}
+	return checked{c}.Compile(string(renamed)) == nil
 }
 
 // storedJoins spares nearly every database the search for what is barred.
@@ -175,6 +202,9 @@ func checkJoins(c *Conn, sql []byte) error {
 		return nil
 	}
 	culprit, err := hiddenAmong(c, joinedByName(sql))
+	if err == nil && culprit != "" && areCommon(c, sql) {
+		culprit = ""
+	}
 	if err == nil {
 		var tables, triggers map[string]bool
 		tables, triggers, err = stored.search(c)

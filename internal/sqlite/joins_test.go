@@ -2,9 +2,8 @@ package sqlite
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 const byName = "SELECT block FROM f_data FULL JOIN (SELECT NULL AS block) USING (block)"
@@ -81,11 +80,16 @@ func TestOnlyATableCountsInAJoinByName(t *testing.T) {
 func TestACommonTableExpressionMayHaveAHiddenTablesName(t *testing.T) {
 	c := open(t, new(memFile), "CREATE VIRTUAL TABLE f USING fts5(a)", "CREATE TABLE t(block)")
 	const with = "WITH f_data AS (SELECT 7 AS block) "
-	knownbug.Expect(t, "common-table-is-taken-for-a-hidden-one", c.Query(with+byName, nil, nil))
+	expect(t, c, with+byName+" WHERE block", "7")
+	expect(t, c, `WITH "F_data" AS (SELECT 7 AS block) INSERT INTO t `+byName+" WHERE f_data.block; SELECT * FROM t", "7")
 	for _, sql := range []string{
 		with + "SELECT block FROM main.f_data NATURAL FULL JOIN (SELECT NULL AS block)",
 		"SELECT (" + with + "SELECT 1) UNION " + byName, "WITH a AS (" + with + "SELECT 1) " + byName,
 		with + "SELECT 1 UNION SELECT 2 ORDER BY 1 COLLATE NOCASE LIMIT (" + byName + ")",
+		with + "SELECT * FROM f_data NATURAL FULL JOIN f_idx",
+		with + "INSERT INTO t SELECT 1 RETURNING (" + strings.Replace(byName, "f_data", "main.'f_data'", 1) + ")",
+		"CREATE VIEW x AS SELECT (" + with + "SELECT 1) UNION " + byName + "; SELECT * FROM x",
+		"CREATE TABLE u AS SELECT (" + with + "SELECT 1) UNION " + byName,
 		"SELECT 1 WINDOW a AS (), f_data AS () UNION " + byName,
 		"CREATE TRIGGER g AFTER INSERT ON t BEGIN " + with + "SELECT 1; " + byName + "; END; INSERT INTO t VALUES (1)",
 		"CREATE VIEW w AS " + byName + "; " + with + "SELECT * FROM w",

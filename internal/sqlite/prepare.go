@@ -60,9 +60,12 @@ func (c *Conn) set(pragma string) error {
 	return cmp.Or(c.fault, err)
 }
 
-// readSchema comes before foreign keys are deferred. A new connection would do so with its next statement, and that
-// read would end the deferral. An error is left for that statement to meet.
-func readSchema(c *Conn) { _ = c.guard.joins.learn(c) }
+// readSchema comes before foreign keys are deferred. A connection that is new, or has rolled back a change of the schema,
+// would do so with its next statement, and that read would end the deferral. An error is left for that statement to meet.
+func readSchema(c *Conn) {
+	_ = checked{c}.Compile("SELECT 1 FROM sqlite_schema") // to run it would end an earlier one
+	_ = c.guard.joins.learn(c)
+}
 
 func (c *Conn) compileOnly(sql []byte) (*Stmt, error) {
 	if sql = sqltext.SkipEmpty(sql); len(sql) == 0 {
@@ -133,6 +136,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			s, _, err := c.prepare([]byte("BEGIN IMMEDIATE")) // never run, but described alike
 			if err == nil {
 				s.verb, s.alteration = define, a
+				c.refill.compiled(s, sql)
 				if text := string(sql[:len(sql)-len(rest)]); schema.HasLateNames(text) {
 					s.lateNames = text
 				}
@@ -178,7 +182,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		c.guard.joins.note(sql)
 	}
 	s.verb, s.dropped, s.altered, s.counts = verb, c.guard.dropped, c.guard.altered, c.guard.counts
-	s.writes, s.revisits = c.guard.writes, c.guard.revisits
+	s.writes, s.sets, s.revisits = c.guard.writes, c.guard.sets, c.guard.revisits
 	// The authorizer is not told a table's new name, nor what a foreign key refers to.
 	if c.guard.defines && !s.system && sqltext.MentionsReserved(sql) {
 		s.Release()
@@ -206,6 +210,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	if s.verb == Change && c.guard.targets > 1 {
 		s.mayAct, s.sql = true, string(sql)
 	}
+	c.refill.compiled(s, sql)
 	return s, rest, nil
 }
 

@@ -12,7 +12,7 @@ import (
 //   - Flotilla has refused its OFF, or dropped it with a stream. On a file no action of a foreign key would run, so
 //     none does here: the statement is refused.
 //   - SQLite itself would have lost that OFF, as inside a transaction. Actions then run as they do on a file, but not
-//     for a refill, which empties a table to fill it again.
+//     for a refill, which empties a table to fill it again, or removes the rows that a copy has.
 //
 // In the second case a transaction is judged at its end, since it may go on to empty the children too.
 // See journal/decisions/changing-tables.md.
@@ -36,6 +36,38 @@ type refillGuard struct {
 	elsewhere  Elsewhere
 	stakes     []schema.Stake // that the open transaction must keep
 	loss       *Error         // why its commit is refused
+	underOff   underOff       // since Enter
+}
+
+// underOff has what has been compiled behind an OFF, for [Refills.OffWasIdle].
+type underOff struct {
+	changes []string
+	size    int
+	served  bool // a table was dropped or altered, or the changes were too long to keep
+}
+
+const maxUnderOff = 16 << 10
+
+// compiled is given each statement of a session.
+func (g *refillGuard) compiled(s *Stmt, sql []byte) {
+	switch u := &g.underOff; {
+	case g.word != KeysOff || s.system || u.served:
+	case s.dropped != "" || s.altered != "" || s.alteration != nil || s.verb == Change && u.size+len(sql) > maxUnderOff:
+		*u = underOff{served: true}
+	case s.verb == Change:
+		u.changes, u.size = append(u.changes, string(sql)), u.size+len(sql)
+	}
+}
+
+// OffWasIdle reports whether all that has followed an OFF since Enter would certainly have done the same without it.
+func (r Refills) OffWasIdle() bool {
+	c, u := r.c, r.c.refill.underOff
+	if c.refill.word != KeysOff || u.served {
+		return false
+	}
+	defer c.pauseClock()()
+	c.forgetStatements() // which SQLite would compile again unseen
+	return !slices.ContainsFunc(u.changes, func(sql string) bool { return !c.Schema().IgnoresKeys(sql) })
 }
 
 // Elsewhere knows of a client's earlier calls.
@@ -98,10 +130,14 @@ func (g *refillGuard) admit(s *Stmt, args []Value) error {
 	if !c.chosen && g.word != KeysOn && g.elsewhere != nil {
 		word, err = g.elsewhere.StrayWord()
 	}
+	missed := word == KeysMissed
+	if err == nil && word == KeysOff && !g.ignored && !r.All {
+		missed, err = c.Schema().ReadsCopy(r)
+	}
 	switch {
 	case err != nil || word == NoWord && !g.ignored:
 		return err
-	case word != KeysMissed:
+	case !missed:
 		return g.admitRefill(c, r)
 	}
 	g.rehearsing = true

@@ -57,6 +57,7 @@ type sighting struct {
 	counts      bool            // one of its triggers or views calls changes()
 	asksVersion bool            // see dataVersionRefusal
 	writes      []string        // the tenant's tables that it inserts into or updates, by triggers and keys too
+	sets        []setColumn     // of those
 	revisits    []string        // the tables that its triggers read, update or delete from
 	targets     int             // how many tables or columns it writes outside triggers, which the actions of keys add to
 	suspects    []string        // see admitRead
@@ -138,6 +139,9 @@ func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 	case C.SQLITE_INSERT, C.SQLITE_UPDATE:
 		if c.guard.compiling && !sqltext.IsReserved(name) && !slices.Contains(c.guard.writes, name) {
 			c.guard.writes = append(c.guard.writes, name)
+		}
+		if action == C.SQLITE_UPDATE && c.guard.compiling {
+			c.guard.sets = append(c.guard.sets, setColumn{name, C.GoString(arg2)})
 		}
 		if sqltext.HasPrefixFold(name, "sqlite_stat") { // loaded with the schema
 			c.redefine()

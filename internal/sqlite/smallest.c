@@ -26,7 +26,7 @@ static void before_write(
 ) {
 	if (op != SQLITE_DELETE && ((fl_conn *)arg)->rechecks) {
 		FL_SHIELD;
-		goWrites(((fl_conn *)arg)->self, (char *)table, to);
+		goWrites(((fl_conn *)arg)->self, (char *)table, to, op == SQLITE_UPDATE);
 	}
 	if (op == SQLITE_DELETE || to) return; // a table WITHOUT ROWID is given zero
 	for (int i = 0; i < sqlite3_preupdate_count(db); i++) {

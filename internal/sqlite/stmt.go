@@ -55,6 +55,7 @@ type Stmt struct {
 	footprint    []prefetch.Span // of s
 	revisits     []string        // see sighting
 	writes       []string        // see sighting
+	sets         []setColumn     // see sighting
 	watchedUntil int             // the edition of the watchlist that no longer has those
 	watched      schema.Watch    // the costliest way that one of those needs
 	verb         Verb
@@ -188,7 +189,7 @@ func (s *Stmt) start(args []Value) (bool, error) {
 	c.guard.refusal, c.c.counting = "", cBool(s.verb == Change)
 	c.c.watched, c.c.rechecks = cBool(s.watched != schema.Unwatched || s.rechecks), cBool(s.rechecks)
 	if s.rechecks {
-		c.watchlist.written = writtenRows{}
+		c.watchlist.written = writtenRows{spared: s.spared()}
 	}
 	rc := C.fl_start(c.c, s.s, (*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
 	if s.recompiled != c.c.recompiled {

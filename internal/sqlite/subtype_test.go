@@ -8,6 +8,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -210,11 +211,46 @@ func TestAnOlderCheckPassesNoRowThatBreaksIt(t *testing.T) {
 }
 
 func TestARowThatBreaksAnOlderCheckStopsNoOtherWrite(t *testing.T) {
+	const check = "CHECK (doc IS NULL OR json_array(doc) ->> '$[0].cents' NOT NULL)"
+	const many = "WITH s (i) AS (VALUES (-20000) UNION ALL SELECT i + 1 FROM s WHERE i < 20000) "
+	for _, options := range []string{"", "WITHOUT ROWID"} {
+		c := open(t, new(memFile))
+		if err := c.runAll("CREATE TABLE t (k INTEGER PRIMARY KEY, n, doc "+check+") "+options, `INSERT INTO t VALUES (0, 0, json('{"cents":5}'))`); err != nil {
+			t.Fatal(err)
+		}
+		if options == "" {
+			expect(t, c, many+"INSERT INTO t (k) SELECT i FROM s WHERE i", "")
+		}
+		expect(t, c, "UPDATE t SET n = 1; UPDATE t SET k = 30000 WHERE k = 0; INSERT INTO t (k) VALUES (30000), (30001) ON CONFLICT DO UPDATE SET n = 2", "")
+		expect(t, c, "SELECT n FROM t WHERE doc NOT NULL", "2")
+	}
+}
+
+func TestARowThatBreaksAnOlderCheckStopsNoBulkWriteAroundIt(t *testing.T) {
 	c := open(t, new(memFile))
-	if err := c.runAll(`CREATE TABLE t (n, doc CHECK (doc IS NULL OR json_array(doc) ->> '$[0].cents' NOT NULL))`,
-		`INSERT INTO t VALUES (0, json('{"cents":5}'))`); err != nil {
+	if err := c.runAll(`CREATE TABLE t (k INTEGER PRIMARY KEY, doc CHECK (doc IS NULL OR json_array(doc) ->> '$[0].cents' NOT NULL))`,
+		`INSERT INTO t VALUES (30001, json('{"cents":5}'))`); err != nil {
 		t.Fatal(err)
 	}
-	expect(t, c, "WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 20000) INSERT INTO t (n) SELECT i FROM n", "")
-	knownbug.Expect(t, "row-that-breaks-its-check-takes-no-update", c.Query("UPDATE t SET n = -1 WHERE n = 0", nil, nil))
+	knownbug.Expect(t, "scattered-write-meets-a-row-that-breaks-its-check",
+		c.Query("WITH s (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM s LIMIT 20000) INSERT INTO t (k) SELECT 2 * i FROM s", nil, nil))
+}
+
+func TestAnOlderCheckIsTriedAgainAfterAnUpdateOfAnythingThatItReads(t *testing.T) {
+	const sees, doc = "json_array(doc) ->> '$[0].cents' NOT NULL", `json('{"cents":5}')`
+	for _, c := range [][2]string{
+		{"CHECK (doc IS NULL OR " + sees + ")", "UPDATE t SET (n, [DOC]) = (2, " + doc + ")"},
+		{"CHECK (doc IS NULL OR " + sees + ")", "CREATE TRIGGER g AFTER UPDATE OF n ON t BEGIN UPDATE t SET doc = " + doc + "; END; UPDATE t SET n = 2"},
+		{"CHECK (doc IS NULL OR " + sees + ")", "INSERT INTO t (k, doc) VALUES (1, NULL), (2, " + doc + ") ON CONFLICT DO UPDATE SET n = 2"},
+		{"a AS ( " + sees + "), b AS (a OR doc IS NULL), CHECK (b)", "UPDATE t SET doc = " + doc},
+		{"a AS (" + sees + ") STORED, CHECK (a OR json_array(doc) = '[null]')", "INSERT INTO t (k, doc) VALUES (2, " + doc + "); UPDATE t SET n = 2"},
+	} {
+		conn := open(t, new(memFile))
+		if err := conn.runAll("CREATE TABLE t (k INTEGER PRIMARY KEY, n, doc, "+c[0]+")", "INSERT INTO t (k) VALUES (1)"); err != nil {
+			t.Fatal(err)
+		}
+		if got := ask(conn, c[1]); conn.Fault() == nil || !strings.Contains(conn.Fault().Error(), "CHECK constraint") {
+			t.Errorf("%s; %s: %s, %v", c[0], c[1], got, conn.Fault())
+		}
+	}
 }

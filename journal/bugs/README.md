@@ -6,13 +6,10 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Open**, and so among the [known issues](../../README.md#known-issues)
 
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
-- [Another stream's rollback of a change of schema ends `defer_foreign_keys`](another-streams-rollback-ends-a-deferral.md)
 - [A clone of an idle cluster can end the original's tokens in a recovery](clone-of-an-idle-cluster-ends-its-tokens.md)
 - [A former archive that the nodes cannot write to misses later revocations](closed-former-bucket-warns-on-every-revocation.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
-- [Beside `USING`, a common table expression is refused for its name](common-table-is-taken-for-a-hidden-one.md)
 - [A crash loses the last seconds of usage](crash-loses-usage.md)
-- [A cursor of many steps is refused long before its 8 GiB](cursor-of-many-steps-ends-at-32-mib.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
@@ -36,9 +33,9 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A rescue ignores the backup if the only copy is damaged and set aside](rescue-ignores-the-backup-beside-a-damaged-copy.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
-- [A row that breaks an older `CHECK` already takes no `UPDATE` of its other columns](row-that-breaks-its-check-takes-no-update.md)
-- [After `executeMultiple()` has left foreign keys off, a later call can cascade](script-leaves-foreign-keys-off-for-no-later-call.md)
 - [A revocation that no remaining copy has is undone](revocation-that-no-copy-has-is-undone.md)
+- [A large, scattered write is refused for a row that already breaks an older `CHECK`](scattered-write-meets-a-row-that-breaks-its-check.md)
+- [After `executeMultiple()` has used foreign keys off and left them so, a later call can cascade](script-leaves-foreign-keys-off-for-no-later-call.md)
 - [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
@@ -52,6 +49,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Fixed since 0.1.0**
 
 - [One connection too many had a full node close all its busy ones](a-full-node-closes-all-busy-connections.md)
+- [Another stream's rollback of a change of schema ended `defer_foreign_keys`](another-streams-rollback-ends-a-deferral.md)
 - [The audit log lost lines, and left out what was done](audit-line-omits-what-was-done.md)
 - [A bookmark, or a fork by time, lacked an acknowledged write](bookmark-of-a-deposed-leader-is-stale.md)
 - [A broken answer without a length passed for a damaged object](broken-answer-passes-for-a-short-object.md)
@@ -67,12 +65,14 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [COMMIT went on without a call that the node could not read](commit-after-a-failed-call-commits-half.md)
 - [COMMIT and ROLLBACK answered for another transaction](commit-answers-for-the-transaction-before.md)
 - [After a rescue or a new secret, the repeat of a `COMMIT` that had committed got HTTP 400](committed-transaction-gets-400-after-a-rescue.md)
+- [Beside `USING`, a common table expression was refused for its name](common-table-is-taken-for-a-hidden-one.md)
 - [The serverless client's later writes joined a script that lacked its COMMIT](compat-script-without-commit-swallows-later-writes.md)
 - [`node confirm` admitted a directory that the node knew to be a copy](confirmed-old-disk-loses-writes.md)
 - [The console acted twice, or on something else than it showed](console-applies-one-write-twice.md)
 - [The console dropped a table whose copy lacked rows](console-drops-a-table-whose-copy-lacks-rows.md)
 - [A copy of an import without a record got every migration](copy-of-an-import-gets-every-migration.md)
 - [A large cursor lost rows](cursor-cut-behind-nginx-reads-as-complete.md)
+- [A cursor of many steps was refused long before its 8 GiB](cursor-of-many-steps-ends-at-32-mib.md)
 - [A dump that was cut between two statements imported in part](cut-dump-imports-as-whole.md)
 - [Nodes behind a cut took revoked tokens](cut-off-pair-takes-writes-from-a-revoked-token.md)
 - [A damaged log raised no alert](damaged-log-raises-no-alert.md)
@@ -105,6 +105,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Status said "Healthy" before a move out of a zone was over](healthy-before-a-move-out-of-a-zone-is-over.md)
 - [Later pages of a ranking named no silent nodes](later-pages-of-a-ranking-name-no-silent-nodes.md)
 - [`migrate --release` and `--resume` did not say that they were not saved](migrate-hides-that-it-is-not-saved.md)
+- [A script turned foreign keys off for the next call, which then cascaded](idle-off-of-a-script-is-forgotten.md)
 - [A renewal took a key that TLS cannot use](renewal-takes-a-key-that-tls-cannot-use.md)
 - [Restores and reports of usage needed the root's cell](healthy-cell-needs-the-root-to-restore.md)
 - [An upload failed for good above 78 GiB, or if the store was slow to complete it](huge-or-slow-upload-fails-for-good.md)
@@ -219,6 +220,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [One flipped bit in a temporary file reached all three replicas](rot-in-a-temporary-file-changes-all-replicas.md)
 - [One bad page in each replica stopped a database, though every page was sound on two disks](rot-in-three-different-pages-stops-a-database.md)
 - [One bad file in the spool cost the backup sound changes](rotten-spool-file-destroys-a-sound-pack.md)
+- [A row that broke an older `CHECK` already took no `UPDATE` of its other columns](row-that-breaks-its-check-takes-no-update.md)
 - [Rows committed behind a BEGIN whose text was never stored](rows-behind-an-unstored-begin-commit.md)
 - [A salvage lacked acknowledged writes that two disks held between them](salvage-lacks-a-split-write.md)
 - [A salvage chose an abandoned history, a deleted database or a stale copy, and exited 0](salvage-prefers-a-history-that-was-given-up.md)

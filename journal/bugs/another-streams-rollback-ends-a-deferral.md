@@ -1,11 +1,15 @@
-# Another stream's rollback of a change of schema ends `defer_foreign_keys`
+# Another stream's rollback of a change of schema ended `defer_foreign_keys`
 
-Status: open
+Status: fixed
 
-**How it showed.** A stream set the PRAGMA outside a transaction, and another rolled back a `CREATE TABLE`. The first one's `DELETE` then failed on a `RESTRICT`. Nothing is lost, and it passes if the other commits.
+**How it showed.** A stream set the PRAGMA outside a transaction, and another rolled back a `CREATE TABLE`. The first one's `DELETE` then failed on a `RESTRICT`. Nothing was lost.
 
-**Cause.** By the code, `readSchema` does nothing once the schema is known, but the rollback has made SQLite drop it. Reading it again ends the deferral, as in [an earlier bug](moved-read-ends-a-deferral.md).
+**Cause.** The rollback made SQLite drop its schema, and `readSchema` did nothing once it had seen that. Reading it again ended the deferral, as in [an earlier bug](moved-read-ends-a-deferral.md).
 
-**Test.** `database.TestADeferralOutlastsAnotherStreamsRollback`, which is expected to fail.
+**Fix.** A query is compiled ahead of the PRAGMA, so SQLite itself decides whether to read the schema.
+
+**Test.** `database.TestADeferralOutlastsAnotherStreamsRollback`.
+
+**Cost.** One small compilation for each setting.
 
 **Found by.** The tester of calls.

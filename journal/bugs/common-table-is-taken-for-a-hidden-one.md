@@ -1,13 +1,17 @@
-# Beside `USING`, a common table expression is refused for its name
+# Beside `USING`, a common table expression was refused for its name
 
-Status: open
+Status: fixed
 
-**How it showed.** `WITH f_data AS (...)` and a join with `USING` get `SQLITE_AUTH` if `f` is a full-text table.
+**How it showed.** `WITH f_data AS (...)` and a join with `USING` got `SQLITE_AUTH` if `f` was a full-text table.
 
 **Cause.** The guard goes by names, since SQLite does not tell it which table such a join reads.
 
-**What was tried.** To follow the scope of each `WITH`. Its tester then read deleted rows: SQLite leaves the `LIMIT` of some compound queries outside their `WITH`. So that was undone, since any wrong guess at a scope is a leak.
+**What was undone.** To follow the scope of each `WITH`. Its tester then read deleted rows: SQLite leaves the `LIMIT` of some compound queries outside their `WITH`.
 
-**Test.** `sqlite.TestACommonTableExpressionMayHaveAHiddenTablesName`.
+**Fix.** No scope is guessed. Before it refuses, the guard has SQLite compile the statement with a random name in each place of the hidden one. No table has that, so it compiles only if each use means a common table.
+
+**Test.** `sqlite.TestACommonTableExpressionMayHaveAHiddenTablesName`, which has that leak too.
+
+**Cost.** Such a statement is compiled twice. A view or a trigger is still refused, since SQLite does not look for their tables as they are made.
 
 **Found by.** The fixer of such joins.

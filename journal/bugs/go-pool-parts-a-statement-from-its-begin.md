@@ -20,7 +20,16 @@ The leader then refuses that token's plain writes in Go, until a `COMMIT` or `RO
 **What was undone.** a424106f also refused them after such a transaction had timed out. But a `BeginTx` that is cancelled leaves one too. With one in 50 cancelled, the tester of the fix saw 908 of 937
 sound writes refused (cancelled-go-transactions-stop-plain-writes).
 
-**What remains, and why no node can fix it.** So a write commits if the `BEGIN`'s connection lies idle in the pool, or the leader has changed. A read on another connection runs at once, as it must
-beside a `sql.Tx` that has just begun. And a program gets through that pauses for 30 s, or ignores the refusals for five, since one that stops at the first sends no `ROLLBACK`.
+**What remains, and why no node can fix it.** The driver's `Begin()` sends `Exec("BEGIN")`, and a call on another connection has no baton and names no goroutine. So each remaining case has a sound twin,
+in which one goroutine calls `db.Begin()` and another sends the statement. The nodes get the same bytes at the same times, and the twin's statement must run by itself.
+
+| What still runs outside | The twin's `sql.Tx` | To refuse it would refuse |
+|---|---|---|
+| A read on another connection | Has just begun | Reads beside any transaction's start |
+| A write, while the `BEGIN`'s connection lies idle in the pool | Was cancelled in `BeginTx`, or is slow to send its first statement | Nearly all writes, as was seen above |
+| A write after a change of leader | Was lost with that leader, ahead of its first statement | Writes after any failover, since the new leader knows of no `BEGIN` |
+| A write after a pause of 30 s, or after five of refusals | Belongs to a program that has since been mended, or met the cost above | That token's writes for good: a program that stops at the first refusal sends no `ROLLBACK` |
+
+To hold the statement until the twins differ does not help: the first program waits for its answer, and so does a `sql.Tx` that needs it. To run it inside the transaction would lose the twin's write at a `ROLLBACK`.
 
 **Test.** `TestGoRunsNothingOutsideTheTransactionOfItsPool`, which is expected to fail.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `sqlite.TestAnOlderCheckPassesNoRowThatBreaksIt` and `cli.TestWhatAnImportedSchemaKeeps`.
 
-**Cost.** In those tables, one lookup for each row written, or a scan beyond some 10,000 rows. A failure undoes the call and its transaction, even under `OR IGNORE`. A row that breaks the check already must be mended by its next `UPDATE`, and fails such a scan.
+**Cost.** In those tables, one lookup for each row written, or a scan beyond some 10,000 rows. A failure undoes the call and its transaction, even under `OR IGNORE`. A row that breaks the check already must be mended by the next `UPDATE` of what the check reads, and fails such a scan.
 
 **Found by.** Its fixer, as what remained of [a wider bug](stored-row-breaks-its-check.md).

@@ -107,7 +107,7 @@ after an `OFF` inside a transaction, at the head of a dump, or on a stream that 
 | Refuse every client's actions | One script of an operator's would stop the application's deletions |
 | Refuse them after an `OFF` inside a transaction too | SQLite cascades there, and the comparisons with it hold Flotilla to that |
 | Let a transaction cascade if it goes on to empty the children too | Tried. One that refills the parent and then the child copies an empty child |
-| Refuse them after `@libsql/client`'s `executeMultiple()` too | Tried, and undone. Its documents and ours say that the script has a connection of its own, so the next call's cascade is meant |
+| Refuse them after `@libsql/client`'s `executeMultiple()` too | Tried, and undone. Its documents and ours say that the script has a connection of its own, so the next call's cascade is meant. They are refused only if the script [had no use for its `OFF`](../bugs/idle-off-of-a-script-is-forgotten.md) |
 | **Refuse the actions of the same token** | Chosen. A client object has one token, and the PRAGMA would not have reached beyond it |
 
 No node sees a program end, so the note must expire, or its successors would be refused for good. It lasts as long as an idempotency key. A program that counts on its `OFF` for longer, or under another token, is not noticed.

@@ -3,9 +3,11 @@ package admission
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/spool"
@@ -18,10 +20,14 @@ type Fetcher func(context.Context, hrana.Spooled) (io.ReadCloser, error)
 // Entries are the lines of a cursor, with the rows that were spooled in their places. They must be closed.
 type Entries struct {
 	rest []byte
-	// files has one for each hrana.Spooled that is left, and reading the first of them once its turn has come.
-	files   []fetched
-	reading *bufio.Reader
-	buffers Hold // for those
+	// files has those of each hrana.Spooled that is left. Once its turn has come, the first is expanded, and step has the
+	// part of that which is being read.
+	files    []fetched
+	expanded io.Reader
+	step     *io.LimitedReader
+	sized    bool // release 0.1.0 does not say where that ends
+	reading  *bufio.Reader
+	buffers  Hold // for those
 
 	// A spooled row is read to its end before any of it is given out, so that its loss leaves no half of a line.
 	// Without room for that, it passes piece by piece.
@@ -35,7 +41,8 @@ type Entries struct {
 
 type fetched struct {
 	io.ReadCloser
-	err error
+	err   error
+	steps int // that have yet to read from it
 }
 
 const (
@@ -53,14 +60,17 @@ func (g *Controller) ReadEntries(ctx context.Context, grant Grant, lines []byte)
 	}
 	e.buffers = Hold{budget: &g.buffers, database: grant.Database}
 	need, wait := int64(spool.ExpandMemory+2*pieceSize+fileMemory), patience
+	var last string
 	for line := range bytes.Lines(lines) {
-		if spooled, ok := hrana.ParseSpooled(line); ok {
-			file := fetched{err: spool.ErrTooMany}
+		if spooled, ok := hrana.ParseSpooled(line); ok && len(e.files) > 0 && spooled.ID == last {
+			e.files[len(e.files)-1].steps++
+		} else if ok {
+			file := fetched{err: spool.ErrTooMany, steps: 1}
 			if e.buffers.grow(need, 0, &wait) {
 				file.ReadCloser, file.err = g.fetch(ctx, spooled)
 				need = fileMemory
 			}
-			e.files = append(e.files, file)
+			e.files, last = append(e.files, file), spooled.ID
 		}
 	}
 	return e
@@ -81,26 +91,46 @@ func (e *Entries) Next() []byte {
 		}
 	}
 	e.begun = true
-	if e.reading != nil {
+	if e.step != nil {
 		if piece, err := e.nextPiece(); err == nil {
 			return piece
 		} else if err != io.EOF {
 			return e.fail(err)
+		} else if e.sized && e.step.N > 0 {
+			return e.fail(io.ErrUnexpectedEOF)
 		}
-		e.files[0].Close()
-		e.files, e.reading = e.files[1:], nil
+		e.endStep()
 	}
 	for line := range bytes.Lines(e.rest) {
 		e.rest = e.rest[len(line):]
-		if _, spooled := hrana.ParseSpooled(line); !spooled {
+		if spooled, ok := hrana.ParseSpooled(line); !ok {
 			return line
-		} else if err := e.files[0].err; err != nil {
+		} else if err := e.beginStep(spooled); err != nil {
 			return e.fail(err)
 		}
-		e.reading = bufio.NewReaderSize(spool.Expand(e.files[0]), pieceSize)
 		return e.Next()
 	}
 	return nil
+}
+
+func (e *Entries) beginStep(rows hrana.Spooled) error {
+	if err := e.files[0].err; err != nil {
+		return err
+	} else if e.expanded == nil {
+		e.expanded, e.reading = spool.Expand(e.files[0]), bufio.NewReaderSize(nil, pieceSize)
+	}
+	e.step, e.sized = &io.LimitedReader{R: e.expanded, N: cmp.Or(rows.Size, math.MaxInt64)}, rows.Size != 0
+	e.reading.Reset(e.step)
+	_, err := io.CopyN(io.Discard, e.expanded, rows.Skip)
+	return err
+}
+
+func (e *Entries) endStep() {
+	e.step = nil
+	if e.files[0].steps--; e.files[0].steps == 0 {
+		e.files[0].Close()
+		e.files, e.expanded, e.reading = e.files[1:], nil, nil
+	}
 }
 
 // nextPiece returns io.EOF only after a whole line.

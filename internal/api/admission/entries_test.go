@@ -89,3 +89,28 @@ func TestBusySocketsCostTheirDatabaseNoResultAndNoRows(t *testing.T) {
 		t.Errorf("a cursor became %s", got)
 	}
 }
+
+func TestStepsTakeTheirOwnRowsFromAFileThatTheyShare(t *testing.T) {
+	const lines = "head\n" + `{"spooled":"x","size":4}` + "\nend 1\n" + `{"spooled":"x","size":4,"skip":6}` + "\nend 2\n"
+	for spooled, want := range map[string]string{
+		"a\nb\nfailedc\nd\nfailed": "head\na\nb\nend 1\nc\nd\nend 2\n",
+		"a\nb\nfailedc\n":          "head\na\nb\nend 1\nc\n" + `{"type":"error"`,
+		"a\nb\nfai":                "head\na\nb\nend 1\n" + `{"type":"error"`,
+	} {
+		var sent, got bytes.Buffer
+		w := s2.NewWriter(&sent)
+		io.WriteString(w, spooled)
+		w.Close()
+		fetches := 0
+		fetch := func(context.Context, hrana.Spooled) (io.ReadCloser, error) {
+			fetches++
+			return io.NopCloser(&sent), nil
+		}
+		for e := New(Options{Fetch: fetch}).ReadEntries(t.Context(), Grant{}, []byte(lines)); !e.Done(); {
+			got.Write(e.Next())
+		}
+		if !strings.HasPrefix(got.String(), want) || fetches != 1 {
+			t.Errorf("%q: got %q, in %d fetches", spooled, &got, fetches)
+		}
+	}
+}

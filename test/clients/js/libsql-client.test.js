@@ -98,6 +98,16 @@ for (const scheme of ["http", "ws"]) {
       await assert.rejects(db.execute("INSERT INTO notes VALUES (1)"), /FOREIGN KEY/);
     });
 
+    test("nothing cascades after a script that turned foreign keys off for later calls", async (t) => {
+      const { db, value } = await open(t);
+      await db.migrate([...posting("a"), "CREATE TABLE notes (entry REFERENCES entries ON DELETE CASCADE)", "INSERT INTO notes VALUES (1)"]);
+      await db.executeMultiple("PRAGMA foreign_keys = OFF; CREATE TABLE copy (ref); INSERT INTO copy SELECT ref FROM entries");
+      await assert.rejects(db.execute("DELETE FROM entries WHERE id = 1"), /foreign_keys = ON/);
+      await db.execute("PRAGMA foreign_keys = ON");
+      await db.execute("DELETE FROM entries WHERE id = 1");
+      assert.equal(await value("SELECT count(*) FROM notes"), 0);
+    });
+
     test("tokens and read mode are enforced", async (t) => {
       const { db, config, value } = await open(t);
       await assert.rejects(db.batch(posting("a"), "read"), { code: /^SQLITE_READONLY/ });
