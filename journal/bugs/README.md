@@ -16,6 +16,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
+- [Go repeats a write if a proxy wrongly says that it was not processed](go-repeats-what-a-proxy-calls-unprocessed.md)
 - [A key's result shows any writer rows that have since been deleted](keys-result-shows-deleted-rows.md)
 - [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
 - [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
@@ -97,6 +98,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Beside an FTS4 index, a posting's lines were stored under entry 0](fts4-zeroes-last-insert-rowid.md)
 - [After a node's death, a sound Go program's statement got SQLITE_MISUSE](go-pool-gets-misuse-after-a-restart.md)
 - [The Go driver's WebSocket doubled and lost writes](go-socket-repeats-a-write-that-a-paused-node-holds.md)
+- [Behind `deploy/haproxy.cfg` with TLS, a write in Go was applied twice when a node died](go-write-is-doubled-behind-http2-haproxy.md)
 - [Going back to 0.1.0 purged the only copies of a deleted database](going-back-destroys-unsaved-remains.md)
 - [A regrouping that failed halfway was reported as a lost pack](half-a-regrouping-is-called-a-loss.md)
 - [A change of leader made the backup `behind` for a moment](handover-is-called-behind.md)

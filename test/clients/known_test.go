@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/knownbug"
@@ -162,6 +163,41 @@ func TestGoRunsNothingOutsideTheTransactionOfItsPool(t *testing.T) {
 		broken = errors.New("a statement ran outside the transaction")
 	}
 	knownbug.Expect(t, "go-pool-parts-a-statement-from-its-begin", broken)
+}
+
+// The proxy's redirect stands for HTTP/2's REFUSED_STREAM: after either, Go sends the same call again, unknown to its driver.
+func TestGoWritesOnceBehindAProxyThatHasItRepeatACall(t *testing.T) {
+	c := startCluster(t)
+	target, err := url.Parse(c.url)
+	check(t, err)
+	nodes := httputil.NewSingleHostReverseProxy(target)
+	var armed atomic.Bool
+	nodes.ModifyResponse = func(r *http.Response) error {
+		if r.StatusCode == http.StatusOK && r.Request.Header.Get("Writes") != "" && armed.Swap(false) {
+			r.StatusCode = http.StatusTemporaryRedirect
+			r.Header.Set("Location", r.Request.URL.RequestURI())
+		}
+		return nil
+	}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("INSERT")) {
+			r.Header.Set("Writes", "yes")
+		}
+		nodes.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	c.url = proxy.URL
+	db := open(t, c, "acme")
+	var broken error
+	for try := 0; try < 5 && broken == nil; try++ { // a slow machine can cost one its leader
+		ref := fmt.Sprint("try ", try)
+		armed.Store(true)
+		if _, err := db.Exec("INSERT INTO lines VALUES (?, 1)", ref); err == nil && countLines(t, db)[ref] > 1 {
+			broken = errors.New("one Exec wrote two lines")
+		}
+	}
+	knownbug.Expect(t, "go-repeats-what-a-proxy-calls-unprocessed", broken)
 }
 
 func TestAWriteThatThrowsForALargeIntegerIsNotCommitted(t *testing.T) {
