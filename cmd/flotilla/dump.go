@@ -136,6 +136,9 @@ func (s *shell) replay(ctx context.Context, script []byte, keysOff bool) (obstac
 	if err := d.Load(ctx, path); err != nil {
 		return fmt.Errorf("it does not load by itself (%w)", err), nil
 	}
+	if err := d.CheckTriggers(ctx, path); err != nil {
+		return nil, fmt.Errorf("nothing of the dump was loaded: %w", err)
+	}
 	replay, err := dump.OpenReplay(ctx, path)
 	if err != nil {
 		return err, nil

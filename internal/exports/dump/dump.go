@@ -33,6 +33,9 @@ type Dump struct {
 	crlf      bool
 	hasRowIDs bool // an INSERT has named one
 	committed bool // nothing but settings has followed the last COMMIT so far
+	// filledLate is nil until the first trigger, and then has the tables that got rows after it, in upper case. No
+	// tool's dump has those, so their triggers have seen the rowids that they have now.
+	filledLate map[string]bool
 }
 
 // Recognize returns nil unless r begins like a dump.
@@ -160,7 +163,14 @@ func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 	case sqlite.Outline(sql, 1)[0] != "PRAGMA":
 		d.committed = sqlite.VerbOf([]byte(sql)) == sqlite.Commit
 	}
-	d.hasRowIDs = d.hasRowIDs || namesRowID.MatchString(strings.Join(sqlite.Outline(sql, 7), " "))
+	outline := sqlite.Outline(sql, 7)
+	start := strings.Join(outline, " ")
+	d.hasRowIDs = d.hasRowIDs || namesRowID.MatchString(start)
+	if d.filledLate == nil && strings.HasPrefix(start, "CREATE TRIGGER ") {
+		d.filledLate = map[string]bool{}
+	} else if d.filledLate != nil && strings.HasPrefix(start, "INSERT INTO ") {
+		d.filledLate[outline[2]] = true
+	}
 	_, err := conn.Exec(sql, nil)
 	if err == nil || ownTable.MatchString(err.Error()) {
 		return nil

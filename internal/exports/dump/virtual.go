@@ -3,7 +3,6 @@ package dump
 import (
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,42 +69,6 @@ func (r *Replay) checkIndex(ctx context.Context, o object) error {
 	}
 	if _, err := r.db.ExecContext(ctx, fmt.Sprintf(check, sqltext.Quoted(o.name))); err != nil {
 		return fmt.Errorf("the full-text index %s differs from its content", o.name)
-	}
-	return nil
-}
-
-// CheckRowIDs is for a file that [Dump.Load] has made. A dump gives new rowids to a table that has no column
-// for them, and a full-text index that has kept the old ones would find the wrong rows.
-func (d *Dump) CheckRowIDs(ctx context.Context, path string) (err error) {
-	if d.hasRowIDs {
-		return nil
-	}
-	r, err := open(ctx, path)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, r.Close()) }()
-	for _, o := range r.objects {
-		content, _ := schema.ContentOf(o.sql)
-		if o.kind != "virtual" || content == "" {
-			continue
-		}
-		var renumbered bool
-		err := r.db.QueryRowContext(ctx, `SELECT EXISTS (SELECT 1 FROM pragma_table_list(?1) WHERE type = 'table' AND NOT wr)
-			AND (EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk')
-				OR NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE pk))
-			AND NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE name = ?2 COLLATE NOCASE)
-			OR EXISTS (SELECT 1 FROM sqlite_schema WHERE type = 'view' AND name = ?1 COLLATE NOCASE AND sql LIKE '%rowid%')`,
-			content, schema.ContentRowIDOf(o.sql)).Scan(&renumbered)
-		if err != nil {
-			return err
-		}
-		if o.shadows, _ = shadowsOf(ctx, o); renumbered && o.indexesAnother() { // or it has its application's tokenizer
-			if err := r.checkIndex(ctx, o); err != nil {
-				return fmt.Errorf("%w, whose rows the dump may have numbered anew; make it with "+
-					"'.dump --preserve-rowids', or import the SQLite file", err)
-			}
-		}
 	}
 	return nil
 }
