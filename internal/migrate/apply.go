@@ -191,13 +191,13 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 	schema.Migrated = min(db.Schema.Migrated, 0) // see directory.PastUnknown
 	for i, next := range h {
 		if err == nil && ledger[next.name] == "" {
-			_, err = m.permit(ctx, db.Name, next, m.shared.get)
+			var c *catalog
+			if c, err = m.permit(ctx, db.Name, next, m.shared.get); err == nil {
+				err = c.checkDue(next.script, ledger, func(sql string) ([]string, error) { return m.firstColumn(ctx, db, sql) })
+			}
 		}
 		if err == nil && ledger == nil && i == 0 {
 			err = m.checkUnclaimed(ctx, db)
-		}
-		if err == nil {
-			err = h[i:].checkOrder(ledger)
 		}
 		if err == nil {
 			err = m.apply(ctx, db, next.script, ledger, func() error {
@@ -220,15 +220,6 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 		schema.Migrated = next.id
 	}
 	return schema, nil
-}
-
-// checkOrder refuses for a database that lacks the first migration of h, and has had a later one.
-func (h history) checkOrder(ledger map[string]string) error {
-	if i := slices.IndexFunc(h, func(r record) bool { return ledger[r.name] != "" }); i > 0 {
-		return refusal(fmt.Sprintf("it has had the later %s already; make this change by hand if it needs it, "+
-			"and then use --skip", h[i].name))
-	}
-	return nil
 }
 
 // permit returns errStopped unless a database is still to get a migration. It calls read if it
@@ -308,6 +299,10 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 		} else if !slices.Contains(migration.spellings(), had) {
 			err = errOtherSQL
 		}
+	}
+	c = c.with(r.Migrations)
+	for i := 0; err == nil && i < len(pending); i++ {
+		err = c.checkDue(pending[i], ledger, func(sql string) ([]string, error) { return m.firstColumn(ctx, db, sql) })
 	}
 	if err == nil && len(pending) > 0 {
 		steps, covered := transaction(pending...)

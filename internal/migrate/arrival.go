@@ -40,7 +40,7 @@ func persist(ctx context.Context, step func() error) error {
 func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer,
 	bookmark string) error {
 	due := m.dueTo(ctx, name)
-	if h, err := due(); len(h) == 0 {
+	if h, _, err := due(); len(h) == 0 {
 		return systemsql.Harmless(err)
 	}
 	f, err := open()
@@ -62,13 +62,16 @@ func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.
 	return nil
 }
 
-// dueTo returns a function that says which migrations may start now in a file for a name. It reads again whenever
-// a hold or a withdrawal could have been answered since its last reading.
-func (m *Migrator) dueTo(ctx context.Context, name string) func() (history, error) {
+// A dueFunc says which migrations may start now in a file, and by which catalog.
+type dueFunc func() (history, *catalog, error)
+
+// dueTo returns one for a name. It reads again whenever a hold or a withdrawal could have been answered since its
+// last reading.
+func (m *Migrator) dueTo(ctx context.Context, name string) dueFunc {
 	var c *catalog
 	var chosen choice
 	var readAt time.Time
-	return func() (_ history, err error) {
+	return func() (_ history, _ *catalog, err error) {
 		if time.Since(readAt) >= staleLimit {
 			err = persist(ctx, func() (err error) {
 				readAt = time.Now()
@@ -79,12 +82,12 @@ func (m *Migrator) dueTo(ctx context.Context, name string) func() (history, erro
 			})
 		}
 		if err != nil || c.holds(name) {
-			return nil, err
+			return nil, c, err
 		}
 		if h := c.uncontested(); len(h) < len(c.released()) {
-			return h, nil
+			return h, c, nil
 		}
-		return chosen.dueTo(name, c.history), nil
+		return chosen.dueTo(name, c.history), c, nil
 	}
 }
 
@@ -104,15 +107,16 @@ func (m *Migrator) noneKnown() bool {
 }
 
 // applyAll returns how many of the migrations that are due it has given a file, and why not the next.
-func applyAll(ctx context.Context, f *disk.Temp, room io.Writer, due func() (history, error), bookmark string) (
+func applyAll(ctx context.Context, f *disk.Temp, room io.Writer, due dueFunc, bookmark string) (
 	ran int, why, err error) {
 	for more := true; more && err == nil; {
 		var h history
-		if h, err = due(); len(h) == 0 {
+		var c *catalog
+		if h, c, err = due(); len(h) == 0 {
 			break
 		}
 		err = database.ReworkImport(ctx, f, room, func(file *sqlite.Conn) {
-			if more, why = applyNext(file, h, bookmark); more {
+			if more, why = applyNext(file, c, h, bookmark); more {
 				ran++
 			}
 		})
@@ -121,16 +125,19 @@ func applyAll(ctx context.Context, f *disk.Temp, room io.Writer, due func() (his
 }
 
 // applyNext reports whether it has given a file the first migration of h that it lacked.
-func applyNext(file *sqlite.Conn, h history, bookmark string) (bool, error) {
+func applyNext(file *sqlite.Conn, c *catalog, h history, bookmark string) (bool, error) {
+	firstColumn := func(sql string) (column []string, err error) {
+		err = file.Query(sql, nil, func(row *sqlite.Stmt) { column = append(column, row.Text(0)) })
+		return column, err
+	}
 	ledger, err := ledgerOf(file)
 	if err == nil && ledger == nil {
-		err = checkUnclaimed(false, func(sql string) (column []string, err error) {
-			err = file.Query(sql, nil, func(row *sqlite.Stmt) { column = append(column, row.Text(0)) })
-			return column, err
-		})
+		err = checkUnclaimed(false, firstColumn)
 	}
 	i := slices.IndexFunc(h, func(r record) bool { return !r.is(ledger[r.name]) })
-	if err != nil || i < 0 || ledger[h[i].name] != "" || h[i].invalid != nil || h[i:].checkOrder(ledger) != nil {
+	if err != nil || i < 0 || ledger[h[i].name] != "" || h[i].invalid != nil {
+		return false, err
+	} else if err := c.checkDue(h[i].script, ledger, firstColumn); err != nil {
 		return false, err
 	}
 	steps, _ := transaction(h[i].script)

@@ -87,5 +87,5 @@ func runOnEmpty(ctx context.Context, files []Migration, rules func(*script, Migr
 		return 0, nil, err
 	}
 	defer func() { err = cmp.Or(err, f.Close()) }()
-	return applyAll(ctx, f, io.Discard, func() (history, error) { return h, nil }, "")
+	return applyAll(ctx, f, io.Discard, func() (history, *catalog, error) { return h, &catalog{history: h}, nil }, "")
 }

@@ -54,7 +54,7 @@ const (
 // A catalog is all that the root database says about migrations.
 type catalog struct {
 	history                 // less the withdrawn
-	withdrawn []string      // names of migrations, oldest first
+	withdrawn []string      // names of migrations; from the root, oldest first
 	held      []string      // names of databases, sorted
 	tried     map[int64]int // for each migration of the history, the rows in trials that count
 	version   int64         // rises with each change; zero if no shard has a copy

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -249,6 +250,7 @@ func (cs *catalogStore) readCopy(ctx context.Context, shard transact) (*catalog,
 		return nil, err
 	}
 	c := &catalog{held: document.Held, complete: document.Complete}
+	c.withdrawn = slices.Sorted(maps.Keys(document.Restrictions.Withdrawn))
 	for i, id := range document.Released {
 		s, ok := cs.scripts.Load(id)
 		if !ok {

@@ -328,7 +328,7 @@ func TestAMigrationRunsThoughARescuedRootHasForgottenALaterID(t *testing.T) {
 	must(f.Root(ctx, hrana.SQL(`UPDATE migrations SET id = 1 << 52`))) // as by a clock far ahead
 	f.work()
 	must(f.Root(ctx, hrana.SQL(`DELETE FROM migrations`), hrana.SQL(`DELETE FROM sqlite_sequence`)))
-	must(0, f.submit("2", insert))
+	must(0, f.submit("2", "INSERT INTO t VALUES (2)"))
 	if s, had := f.work(), must(f.Applied(ctx, "acme")); len(had) != 2 {
 		t.Errorf("the database has had %v, and the status is %+v", had, s)
 	}

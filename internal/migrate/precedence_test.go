@@ -1,0 +1,77 @@
+package migrate
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+func TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere(t *testing.T) {
+	const other = "INSERT INTO t VALUES (2)"
+	first, next := Migration{"1", "CREATE TABLE IF NOT EXISTS t (n)"}, Migration{"5", insert}
+	for what, c := range map[string]struct {
+		had       []Migration // in order
+		withdrawn bool        // the last of them is
+		refusal   string
+	}{
+		"it has an earlier one":           {had: []Migration{first, {"4", other}}},
+		"it has a later one":              {had: []Migration{first, {"10", other}}, refusal: "the later 10"},
+		"the later one was withdrawn":     {had: []Migration{first, {"10", other}}, withdrawn: true},
+		"the history was started afresh":  {had: []Migration{{"10", other}, first}},
+		"the file was renumbered":         {had: []Migration{first, {"05", insert}}, refusal: "the same SQL as 05"},
+		"the withdrawn one was the same":  {had: []Migration{first, {"4", insert}}, withdrawn: true, refusal: "the same SQL as 4"},
+		"an old history had the same SQL": {had: []Migration{{"4", insert}, first}, refusal: "the same SQL as 4"},
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			f, ctx := startFleet(t), t.Context()
+			must(0, f.submit(first.Name, first.SQL))
+			if last := c.had[len(c.had)-1]; c.withdrawn {
+				must(0, f.submit(last.Name, last.SQL))
+				must(0, f.Withdraw(ctx, last.Name))
+			}
+			past := []hrana.Statement{hrana.SQL(takeLock), hrana.SQL(first.SQL), hrana.SQL(createLedger)}
+			for i, m := range c.had {
+				past = append(past, hrana.SQL("INSERT INTO libsql_flotilla_migrations VALUES (?, ?, ?)",
+					m.Name, m.checksum(), []string{"before 2020-01-01 00:00:00", "2020-01-02 00:00:00.000"}[i]))
+			}
+			past = append(past, hrana.SQL("COMMIT"))
+			f.create("acme", noTable)
+			db := must(f.find(ctx, "acme"))
+			must(f.exec(ctx, db, past...))
+			expect := func(how, refusal string) {
+				t.Helper()
+				if !strings.Contains(refusal, c.refusal) || (refusal == "") != (c.refusal == "") {
+					t.Errorf("%s says %q", how, refusal)
+				}
+			}
+			expect("a dry run", must(f.Rehearse(ctx, Rehearsal{Database: "acme", Migrations: []Migration{first, next}})).Error)
+
+			must(0, f.submit(next.Name, next.SQL))
+			f.work()
+			expect("the job", must(f.find(ctx, "acme")).Schema.Refusal)
+
+			file, now := must(disk.NewTemp(t.TempDir())), must(f.store.read(ctx))
+			defer file.Close()
+			must(0, database.EditImport(file, func(conn *sqlite.Conn) error { return run(conn, past) }))
+			_, why, err := applyAll(ctx, file, io.Discard, func() (history, *catalog, error) { return now.history, now, nil }, "")
+			refused, _ := must(why, err).(refusal)
+			expect("an arrival", string(refused))
+		})
+	}
+}
+
+func TestAFolderMayRunTheSameSQLTwice(t *testing.T) {
+	f := startFleet(t)
+	f.create("acme", table)
+	must(0, f.submit("1", insert))
+	must(0, f.submit("2", insert))
+	if s := f.work(); s.Done != 1 {
+		t.Errorf("%+v", s)
+	}
+}

@@ -1,0 +1,17 @@
+# A database from another cluster got a migration after a later one
+
+Status: fixed
+
+**Found by.** The tester of the operator's tools.
+
+**How it showed.** An export had had 001 and 003, and the folder had since got 002. `db import` and `migrate` ran 002 after 003, and exited 0. So did the dry run.
+
+**Cause.** The order was checked only against the migrations that were already released or on trial, and not at all in a dry run.
+
+**Fix.** The job, an arrival and a dry run share one check. A database refuses a file if it has had a later one of the cluster's, or one that the cluster does not know and whose number is higher.
+Withdrawn ones do not count. Neither do unknown ones that it had before the cluster's first: after "Starting afresh", `100_schema` follows names of any number.
+
+**Test.** `migrate.TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere`.
+
+**Cost.** An export does not carry withdrawals, so in a new cluster a file must sort after those too. A new first file cannot be told from a fresh start until the later ones are submitted.
+A node of 0.1.0 that runs the job does not check.
