@@ -83,6 +83,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A plain deletion raised alarms](deletion-puts-the-status-at-risk.md)
 - [The demo took more disk than the README said](demo-takes-more-disk-than-stated.md)
 - [A drill blamed the backup for what a tenant's own SQL had done](drill-fails-a-faithful-copy.md)
+- [After a dump's import, a search found other rows](dump-renumbers-rows-under-a-search-index.md)
+- [A database from another cluster got a migration after a later one](earlier-file-runs-after-a-later-one.md)
 - [Erased and expired databases left objects, and one bad mark hid all deletions](erase-is-overtaken-by-an-upload.md)
 - [An erasure leaves the pages of an interrupted upload](erase-leaves-an-unfinished-upload.md)
 - [A token that had ended went on acting](expired-token-goes-on-writing.md)
@@ -189,6 +191,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [`node remove` discarded the changes that waited in the node's spool](removal-discards-the-spool.md)
 - [A dead node was removed though it had the last sound file of `_root` or the directory](removal-reads-no-system-database.md)
 - [A socket that had renewed its token lost its cursor](renewed-token-loses-its-cursor.md)
+- [A renumbered folder ran a second time on imported databases](renumbered-folder-runs-again-on-imports.md)
 - [An import with `--applied-through` could not be repeated](repeated-import-with-a-past-differs.md)
 - [A recovery after a rehearsal ran a withdrawn migration](repeated-recovery-runs-a-withdrawn-migration.md)
 - [Stopping or moving the backup during an outage deleted the unsaved history](replacing-an-archive-drops-the-spool.md)
@@ -247,6 +250,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After a failed large write, a database could pass its size limit](staged-pages-raise-the-size-limit.md)
 - [A large write ended snapshots before it had committed](staging-ends-reports.md)
 - [A stop exited 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
+- [Stopping the backup left a new database unsaved](stop-leaves-a-new-database-unsaved.md)
 - [Stopping the backup with a full bucket and a dead leader deleted the unsaved history](stop-with-a-full-bucket-drops-the-spool.md)
 - [A stop exited 0 beside an older `NAME.db` if its manifest had been touched too](touched-manifest-hides-an-older-file.md)
 - [A stop exited 0 beside files that nobody had judged](stop-exits-0-beside-an-unjudged-file.md)

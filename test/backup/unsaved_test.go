@@ -190,3 +190,15 @@ func TestAStopWithAFullBucketGivesUpNoDeadNodesSpool(t *testing.T) {
 	s.bucket.Set(storetest.None)
 	s.awaitOutput("Backup is off", "backup stop")
 }
+
+func TestAStopGivesUpNoDatabaseThatWasNeverSaved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	s.bucket.Set(storetest.Full)
+	s.must(s.node().Create("acme", nil)) // which puts nothing into a spool
+	s.want(1, "--discard-unsaved", "backup stop")
+	s.bucket.Set(storetest.None)
+	s.awaitOutput("Backup is off", "backup stop")
+	s.want(0, "", "backup export acme", filepath.Join(t.TempDir(), "acme.db"), "--from", s.bucket.URL)
+}

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,30 +78,35 @@ func checkNothingWaits(ctx context.Context, b *Backup) error {
 	if b.View().Backup.Archive == "" {
 		return nil
 	}
+	asked := time.Now()
 	failed := b.tellAll(ctx, callVacate)
 	s := b.Status(ctx)
-	unsure := s.reserved || s.Behind > 0 || s.partial
-	if s.State == saver.Conflict || failed == nil && !unsure {
+	if s.State == saver.Conflict {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
-	at, _ := store.Parse(s.Archive)
-	if _, err := backup.Open(ctx, at, b.o.Secret); errors.Is(err, backup.ErrKey) { // nothing in it is of any use
-		return nil
-	} else if err == nil && failed == nil && !(s.Stalled && s.reserved) && catchesUp(ctx, b) {
+	if failed != nil || s.reserved || s.Behind > 0 || s.partial { // or else an idle cluster needs no store
+		at, _ := store.Parse(s.Archive)
+		_, err := backup.Open(ctx, at, b.o.Secret)
+		if errors.Is(err, backup.ErrKey) { // nothing in it is of any use
+			return nil
+		}
+		failed = cmp.Or(failed, err)
+	}
+	if failed == nil && !(s.Stalled && s.reserved) && catchesUp(ctx, b, asked) {
 		return nil
 	}
 	return fmt.Errorf("%w: the nodes may hold changes that the store has not taken, and those moments could then never be "+
 		"restored; repeat this when `flotilla backup status` is ok, or add --discard-unsaved", outcome.ErrRefused)
 }
 
-// catchesUp reports whether every database is known to be saved up to the present before ctx ends. Leaders send what
-// other nodes have not, but that takes time, and a store that can be read may still refuse it.
-func catchesUp(ctx context.Context, b *Backup) bool {
-	for asked := time.Now(); work.Sleep(ctx, settleTime); {
+// catchesUp reports whether every database is known to be saved up to a time before ctx ends. No spool has first
+// files, settings or lists. Leaders send what other nodes have not, but a store that can be read may still refuse it.
+func catchesUp(ctx context.Context, b *Backup, asked time.Time) bool {
+	for work.Sleep(ctx, settleTime) {
 		waited := time.Since(asked)
-		if s := b.Status(ctx); s.Behind == 0 && s.Lag <= waited.Seconds() {
+		if s := b.Status(ctx); ctx.Err() == nil && s.Behind == 0 && s.Lag <= waited.Seconds() {
 			return true
 		}
 	}
