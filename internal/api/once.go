@@ -6,12 +6,13 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // A browser sends a POST again, unknown to its page, if a connection that it has used before closes without an answer.
-// So a write of its outside a transaction that has no Idempotency-Key is redirected to a URL with one.
+// Deno does too. So a write of theirs outside a transaction that has no Idempotency-Key is redirected to a URL with one.
 
 const keyParameter = "idempotency_key"
 
@@ -34,9 +35,14 @@ func ofUnseenRepeat(r *http.Request, p *admission.Problem) *admission.Problem {
 	return p
 }
 
+func repeatsUnasked(r *http.Request) bool {
+	agent := r.UserAgent()
+	return r.Header["Origin"] != nil && strings.HasPrefix(agent, "Mozilla/") || strings.HasPrefix(agent, workaround.DenoAgent)
+}
+
 // redirectToKey reports whether it has answered the call so.
 func (s *Server) redirectToKey(w http.ResponseWriter, r *http.Request, x *admission.Exchange) bool {
-	if x.Key != "" || x.Grant.ReadOnly() || r.Header["Origin"] == nil || !strings.HasPrefix(r.UserAgent(), "Mozilla/") {
+	if x.Key != "" || x.Grant.ReadOnly() || !repeatsUnasked(r) {
 		return false
 	}
 	intent := (&database.Call{Kind: x.Kind, Body: x.Body}).Intent()

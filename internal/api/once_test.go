@@ -21,3 +21,20 @@ func TestWhatABrowserMayHaveRepeatedIsNotToldThatItNeverRan(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteOfDenosIsRedirectedToAKey(t *testing.T) {
+	keys := make(chan string, 1)
+	f := start(t, Options{Router: routerFunc(func(_ string, c database.Call) database.Reply {
+		keys <- c.Key
+		return database.Reply{Status: database.NotApplied}
+	})})
+	for _, c := range []struct {
+		agent, sql string
+		keyed      bool
+	}{{"Deno/2.9.11", "DELETE FROM t", true}, {"Deno/2.9.11", "SELECT 1", false}, {"node", "DELETE FROM t", false}} {
+		f.do("POST /db/acme/v2/pipeline", text(`{"requests":[{"type":"sequence","sql":"`+c.sql+`"},{"type":"close"}]}`), "User-Agent", c.agent)
+		if key := <-keys; database.IsStreamKey(key) != c.keyed {
+			t.Errorf("%s, %s: its key is %q", c.agent, c.sql, key)
+		}
+	}
+}

@@ -193,7 +193,7 @@ func (s socketClient) Drop() {
 // belongsOnFastPath counts a call, and reports whether its client had better connect anew.
 func belongsOnFastPath(r *http.Request) bool {
 	c := connOf(r)
-	if c == nil || r.ContentLength < 0 || r.ContentLength > admission.Small || r.Header["Origin"] != nil {
+	if c == nil || r.ContentLength < 0 || r.ContentLength > admission.Small || r.Header["Origin"] != nil || repeatsUnasked(r) {
 		return false
 	}
 	c.calls++

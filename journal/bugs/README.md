@@ -82,6 +82,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A deletion destroyed what was not saved, and a restart forgot it](deletion-destroys-unsaved-writes.md)
 - [A plain deletion raised alarms](deletion-puts-the-status-at-risk.md)
 - [The demo took more disk than the README said](demo-takes-more-disk-than-stated.md)
+- [Deno's own repeat applied a write twice](deno-write-is-doubled-behind-haproxy.md)
 - [A drill blamed the backup for what a tenant's own SQL had done](drill-fails-a-faithful-copy.md)
 - [After a dump's import, a search found other rows](dump-renumbers-rows-under-a-search-index.md)
 - [A database from another cluster got a migration after a later one](earlier-file-runs-after-a-later-one.md)

@@ -117,6 +117,8 @@ func (h *headers) take(line []byte) bool {
 		return false // these change what follows the head
 	case equalFold(name, "origin"), equalFold(name, "sec-fetch-site"):
 		return false // package api has rules for browsers
+	case equalFold(name, "user-agent"):
+		return !bytes.HasPrefix(bytes.TrimLeft(line[colon+1:], " "), []byte(workaround.DenoAgent)) // and for Deno
 	default:
 		return true
 	}

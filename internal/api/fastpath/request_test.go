@@ -23,6 +23,7 @@ var oddities = [][2]string{
 	{"pipeline", "cursor"}, {"acme", ""}, {"acme", ".."}, {"acme", "ac%6De"}, {"acme", "a/b"},
 	{"Host: x:80\r\n", ""}, {"x:80", "x/y"}, {"Accept", "Host"}, {"Accept", "Authorization"},
 	{"Accept", "Idempotency-Key"}, {"Accept", "Origin"}, {"Accept", "Sec-Fetch-Site"},
+	{"Accept: */*", "user-agent: Deno/2.9.11"},
 	{"Accept", "Expect"}, {"Accept", "Upgrade"}, {"Accept: */*", "Connection: close, te"},
 	{"Accept: */*", "Transfer-Encoding: chunked"}, {"Accept: */*", "transfer-encoding:"},
 	{"Accept: */*", "Transfer-Encoding : chunked"}, {"Accept: */*", "Content-Length: 4"},

@@ -11,6 +11,9 @@ import (
 // VersionHeader is where the native client and the Go driver name themselves.
 const VersionHeader = "X-Libsql-Client-Version"
 
+// DenoAgent begins the User-Agent of Deno, whose fetch repeats calls as a browser does: see api/once.go.
+const DenoAgent = "Deno/"
+
 // Both clients that are followed put their baton first, even if it is null.
 const batonFirst = `{"baton":`
 
