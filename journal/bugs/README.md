@@ -11,6 +11,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
 - [A crash loses the last seconds of usage](crash-loses-usage.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
+- [An archive that is deleted from a directory passes for an unmounted one](deleted-directory-archive-is-never-forgotten.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)

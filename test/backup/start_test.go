@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // It is not parallel, since it changes the environment in which a node starts.
@@ -114,5 +116,31 @@ func TestIdleDatabasesCostNothingAndTheBucketShowsNothing(t *testing.T) {
 	}
 	if _, refusal := s.export("nobody"); !strings.Contains(refusal, "not in the backup") {
 		t.Errorf("with the wrong name: %q", refusal)
+	}
+}
+
+func TestAnArchiveThatWasDeletedFromADirectoryCanBeLeft(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.bucket = &storetest.Bucket{URL: "file://" + t.TempDir()}
+	s.create("acme")
+	s.start()
+	deleted := strings.TrimPrefix(s.awaitSaved().Archive, "file://")
+	s.Eventually("it is deleted", func() error { return os.RemoveAll(deleted) })
+	s.want(1, "if it was deleted", "backup start", s.bucket.URL)
+	s.want(0, "Saving to", "backup start --discard-unsaved", s.bucket.URL)
+	s.awaitSaved()
+	s.wantExport("acme", 0)
+
+	var warned error
+	if out := s.want(0, "", "db revoke acme"); strings.Contains(out, "former archive") {
+		if warned = errors.New(out); !strings.Contains(out, "if it was deleted") {
+			t.Errorf("it does not say what to do: %s", out)
+		}
+	}
+	knownbug.Expect(t, "deleted-directory-archive-is-never-forgotten", warned)
+	s.must(os.Mkdir(deleted, 0o700))
+	if out := s.want(0, "", "db revoke acme"); strings.Contains(out, "former archive") {
+		t.Error(out)
 	}
 }

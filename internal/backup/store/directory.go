@@ -107,7 +107,9 @@ func (d directory) DropUnfinished(ctx context.Context, prefix string) error {
 // explain gives an error of the file system its meaning for a store.
 func (d directory) explain(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, err := os.Stat(string(d)); err != nil {
+		if _, err := os.Stat(string(d)); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w (%v)", ErrNoDirectory, err)
+		} else if err != nil {
 			return fmt.Errorf("%w: %v", ErrRefused, err)
 		}
 		return fmt.Errorf("%w: %v", ErrNotFound, err)

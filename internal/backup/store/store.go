@@ -20,6 +20,8 @@ var (
 	// ErrRefused means that the store has answered, and that asking again will not help: the
 	// credentials are wrong, or the bucket is missing or full.
 	ErrRefused = errors.New("the store refuses")
+	// ErrNoDirectory is an ErrRefused of a store in a file system, which cannot tell a deletion from a lost mount.
+	ErrNoDirectory = fmt.Errorf("%w: its directory is missing; mount it, or if it was deleted, make an empty one in its place", ErrRefused)
 	// ErrURL reports a URL that can never work.
 	ErrURL = errors.New("backup URL")
 )

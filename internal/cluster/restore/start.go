@@ -42,6 +42,9 @@ func (b *Backup) Start(ctx context.Context, url string, keep time.Duration, disc
 	}
 	old, conflict := b.View().Backup, b.Status(ctx).State == saver.Conflict
 	archive, fresh, err := b.archiveIn(ctx, bucket, old.Archive, conflict)
+	if discard && errors.Is(err, store.ErrNoDirectory) {
+		archive, fresh, err = b.archiveIn(ctx, bucket, "", conflict)
+	}
 	if err != nil {
 		return refusal(err)
 	}

@@ -190,7 +190,8 @@ func (b *Backup) OutdateFormer(ctx context.Context) error {
 	return work.Parallel(b.View().Former, nodesAtOnce, func(_ int, former topology.Former) error {
 		if err := b.outdate(ctx, former); err != nil && time.Now().Unix() < former.Until {
 			return fmt.Errorf("the former archive %s cannot be told so, and a recovery from that one would undo it; "+
-				"each revocation tries again, until one succeeds or until %s", former.Archive, time.Unix(former.Until, 0).UTC().Format(time.DateOnly))
+				"each revocation tries again, until one succeeds or until %s: %v",
+				former.Archive, time.Unix(former.Until, 0).UTC().Format(time.DateOnly), err)
 		}
 		forgetting, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
