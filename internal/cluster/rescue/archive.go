@@ -128,6 +128,20 @@ func (r *rescue) withSaved(ctx context.Context, s topology.Shard, listed []direc
 	return append(claims, saved...), nil
 }
 
+// namedByDamaged returns a group's members, if none is in service and its furthest copy is damaged: that one's log
+// still names them. It returns nil for a copy that the group has moved on from, as far as the directory tells.
+func (p *target) namedByDamaged() []multiraft.Member {
+	if p.Config != nil || len(p.sources) == 0 {
+		return nil
+	}
+	s := p.sources[0]
+	unnamed := func(node string) bool { return !slices.Contains(s.Config.Nodes(), node) }
+	if !s.Damaged || s.Forked || s.Config.Deleted || slices.ContainsFunc(p.Nodes, unnamed) {
+		return nil
+	}
+	return s.Config.Members
+}
+
 // fencesAllOf reports whether the rescue gives up every replica that a group may still have. A disk that has only
 // been unmounted could return and serve, unless some copy names it or its node is lost.
 //

@@ -13,7 +13,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // fullArchive has an empty file for every group.
@@ -90,10 +89,10 @@ func TestARescueSaysWhoseTokensItHasRevoked(t *testing.T) {
 
 func TestARescueReadsTheBackupBesideADamagedCopyThatIsSetAside(t *testing.T) {
 	t.Parallel()
-	var broken error
 	simulate(t, 1, 3, func(w *world) {
 		p, emptied := w.running(w.machines[0]), w.machines[1:]
 		group := p.create("acme")
+		p.write("acme")
 		w.settle()
 		w.kill(emptied...)
 		for _, m := range emptied {
@@ -101,7 +100,7 @@ func TestARescueReadsTheBackupBesideADamagedCopyThatIsSetAside(t *testing.T) {
 			w.locked(func() { w.format(m) })
 		}
 		w.locked(func() {
-			p.replicas[group].damaged = true
+			p.replicas[group].damaged, p.replicas[group].term = true, 2 // the backup ends in term 1
 			w.setAside(p.machine, p.replicas[group], retirement)
 		})
 		w.start(emptied...)
@@ -111,10 +110,11 @@ func TestARescueReadsTheBackupBesideADamagedCopyThatIsSetAside(t *testing.T) {
 		for _, m := range w.machines {
 			w.running(m).node.UseArchive(fullArchive{})
 		}
-		_, broken = p.node.Rescue(p.ctx, acme, "", nil, lostAreOff, rescue.WithoutDamaged)
-		if broken != nil && !strings.Contains(broken.Error(), "no node has a sound replica") {
-			t.Fatal(broken)
+		_, err = p.node.Rescue(p.ctx, acme, "", nil, lostAreOff)
+		if !errors.Is(err, cluster.ErrRefused) || !strings.Contains(err.Error(), "--without-damaged") {
+			t.Fatalf("the damaged copy is further than the backup, and a rescue gives %v", err)
 		}
+		_, err = p.node.Rescue(p.ctx, acme, "", nil, lostAreOff, rescue.WithoutDamaged)
+		must(t, err)
 	})
-	knownbug.Expect(t, "rescue-ignores-the-backup-beside-a-damaged-copy", broken)
 }
