@@ -55,10 +55,17 @@ func (n *node) group(id uint64) *group {
 	return nil
 }
 
-// File implements [files.Dormancy], as does WithContent.
+// File implements [files.Dormancy], as do Base and WithContent.
 func (ds *dormancy) File(id uint64) *files.File {
 	if g := ds.n.group(id); g != nil {
 		return g.file
+	}
+	return nil
+}
+
+func (ds *dormancy) Base(id uint64) *files.DormantBase {
+	if d := ds.byGroup[id]; d != nil {
+		return &files.DormantBase{Base: d.base(), Index: d.end().Index}
 	}
 	return nil
 }

@@ -143,6 +143,21 @@ func dormantFiles(t *testing.T) (c *cell, file string) {
 	return c, file
 }
 
+func TestAStopLoadsOnlyTheDormantFilesThatAreInDoubt(t *testing.T) {
+	for removed, want := range map[bool]error{false: nil, true: ErrFilesBehind} {
+		c, file := dormantFiles(t)
+		b := c.nodes["b"]
+		c.run(31 * time.Minute) // until it is folded
+		if c.lull(); removed {
+			c.check(b.disk.RemoveAll(file))
+		}
+		c.check(c.await(func(done func(error)) { b.Shutdown(func() { done(nil) }) }))
+		if err := b.Unfinished(); !errors.Is(err, want) || !removed && b.all.Len() > 0 {
+			t.Errorf("removed: %v; the stop has loaded %d, and ends with %v", removed, b.all.Len(), err)
+		}
+	}
+}
+
 func TestADormantFileIsFolded(t *testing.T) {
 	c, _ := dormantFiles(t)
 	b, stopping := c.nodes["b"], c.nodes["c"]

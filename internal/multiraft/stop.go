@@ -348,10 +348,17 @@ func (e *Engine) Unfinished() error {
 		return fmt.Errorf("%w (some that are out of use could not be deleted, and the warnings above say why)",
 			ErrFilesBehind)
 	}
-	behind := e.stop.behind
+	behind, damaged := e.stop.behind, 0
 	for _, g := range e.all.Members() {
-		// It is out of use, but whoever finds it there takes it for a replica.
-		behind += bit(g.ended() || g.file.Misleading() || g.final.namedUnjudged())
+		if g.ended() || g.final.namedUnjudged() {
+			behind++ // it is out of use, but whoever finds it there takes it for a replica
+		} else if g.file.Damaged() {
+			damaged++
+		}
+	}
+	if damaged > 0 && e.stop.drained {
+		return fmt.Errorf("%w (databases: %d, of which %d are damaged or had no room: use the files of the other nodes)",
+			ErrFilesBehind, behind+damaged, damaged)
 	}
 	if behind > 0 && e.stop.drained {
 		return fmt.Errorf("%w (databases: %d)", ErrFilesBehind, behind)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // stopTruthfully stops a node. If it calls its files complete, they must be.
@@ -90,14 +89,12 @@ func (s *scene) putFileBack(old *disk.Mem) {
 }
 
 // expectNoOldFile stops c, which must not leave that file under its name and call the stop clean.
-func (s *scene) expectNoOldFile() { s.expect(s.stopBesideAnOldFile(), nil) }
-
-func (s *scene) stopBesideAnOldFile() error {
+func (s *scene) expectNoOldFile() {
 	engine := s.c.process.engine
 	s.shutDown(s.c)
 	s.until("the stop", func() bool { return s.c.process == nil })
 	named := slices.ContainsFunc(s.c.files(s.db.dir()), func(name string) bool { return strings.HasSuffix(name, ".db") })
-	return breach(engine.Unfinished() == nil && named && s.plainFile(s.c) != s.db.tip, "the stop is clean, and the file lacks a write")
+	s.check(engine.Unfinished() != nil || !named || s.plainFile(s.c) == s.db.tip, "the stop is clean, and the file lacks a write")
 }
 
 func TestStopBesideAFileThatWasPutBackAlone(t *testing.T) {
@@ -136,16 +133,40 @@ func TestStopBesideAFileThatWasPutBackBeforeItsManifestWasCopied(t *testing.T) {
 	})
 }
 
-func TestStopBesideADormantFileThatWasPutBack(t *testing.T) {
-	knownbug.Expect(t, "stop-passes-over-a-dormant-file", firstBreach(t, func(s *scene) error {
+func TestStopThatFindsAFileDamagedIsNotClean(t *testing.T) {
+	perform(t, func(s *scene) {
 		old := s.stopCTwice()
-		s.limits.Loaded = -1
 		s.c.boot()
-		s.run(time.Minute)
-		s.check(s.c.stats().Dormant > 0, "the replica is still loaded")
+		s.run(10 * time.Second)
 		s.putFileBack(old)
-		return s.stopBesideAnOldFile()
-	}))
+		s.stopTruthfully(s.c)
+	})
+}
+
+// stopCTwiceAndLull is stopCTwice, after which c runs with its replica dormant.
+func (s *scene) stopCTwiceAndLull() (old *disk.Mem) {
+	old = s.stopCTwice()
+	s.limits.Loaded = -1
+	s.c.boot()
+	s.run(time.Minute)
+	s.check(s.c.stats().Dormant > 0, "the replica is still loaded")
+	return old
+}
+
+func TestStopBesideADormantFileThatWasPutBack(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.putFileBack(s.stopCTwiceAndLull())
+		s.stopTruthfully(s.c)
+	})
+}
+
+func TestStopBesideADormantFileThatWasOnlyTouchedIsClean(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.stopCTwiceAndLull()
+		s.putFileBack(s.c.disk.Clone())
+		s.shutDown(s.c)
+		s.awaitStop(s.c)
+	})
 }
 
 func TestStopBesideAFileThatWasPutBackLeavesNoOldFile(t *testing.T) {

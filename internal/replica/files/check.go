@@ -1,11 +1,15 @@
 package files
 
-import "github.com/flotilla-db/flotilla/internal/pages"
+import (
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
 
 // Nothing opens a quiet replica's file, so one that was removed, made unreadable or put back while the node
 // was down would pass for sound until a client came for it, and the same may have befallen all three.
 // After a start, each is therefore opened once, and its manifest's header compared with the log. One that
-// may have changed since its manifest is read whole. A stop does the same again for the files that are loaded.
+// may have changed since its manifest is read whole. A stop does the same again. Since nothing is unloaded
+// any more by then, it loads only those dormant replicas whose file is in doubt.
 
 // checksAtOnce is how many files one job opens. There is one job at a time, and at most one a tick.
 const checksAtOnce = 256
@@ -16,6 +20,8 @@ type checker struct {
 	// left are the files that have not been opened since the start, and dormant the groups whose files follow those.
 	left    []*File
 	dormant []uint64
+	// unseen are the groups that were dormant as a stop began. Those that are in doubt join dormant.
+	unseen  []uint64
 	running bool
 	// touched are the files that may have to be read whole. The first has been, up to offset.
 	touched []*File
@@ -34,6 +40,9 @@ func (s *Scheduler) CheckAgain() {
 			s.checker.left = append(s.checker.left, f)
 		}
 	}
+	if s.Dormant.replicas != nil {
+		s.checker.unseen = s.Dormant.replicas.WithContent()
+	}
 	s.HurryChecks()
 }
 
@@ -44,11 +53,15 @@ func (s *Scheduler) HurryChecks() {
 }
 
 func (ch *checker) unfinished() bool {
-	return len(ch.left)+len(ch.dormant)+len(ch.touched) > 0 || ch.running
+	return len(ch.left)+len(ch.dormant)+len(ch.unseen)+len(ch.touched) > 0 || ch.running
 }
 
 func (ch *checker) next() {
 	if ch.running || !ch.unfinished() || ch.s.loop.Draining() || ch.s.settling() && !ch.hurried {
+		return
+	}
+	if len(ch.unseen) > 0 {
+		ch.lookAtDormant()
 		return
 	}
 	if len(ch.left)+len(ch.dormant) == 0 {
@@ -107,6 +120,35 @@ func (ch *checker) next() {
 		if ch.hurried {
 			ch.next()
 		}
+	})
+}
+
+// lookAtDormant opens the next of the unseen files.
+func (ch *checker) lookAtDormant() {
+	n := min(len(ch.unseen), checksAtOnce)
+	groups, bases := ch.unseen[:n], make([]*DormantBase, n)
+	for i, group := range groups {
+		bases[i] = ch.s.Dormant.replicas.Base(group)
+	}
+	ch.unseen, ch.running = ch.unseen[n:], true
+	sound := make([]bool, n)
+	ch.s.housekeeper.run(func() error {
+		for i, b := range bases {
+			if b != nil { // or it has been loaded since
+				dir := datadir.Replica(groups[i], b.Replica, b.Generation)
+				fits, _ := ch.s.pool.Check(dir, b.Config.Name, pages.Position{Index: b.Index, Version: b.Version})
+				sound[i] = fits && !ch.s.pool.Touched(dir, b.Config.Name)
+			}
+		}
+		return nil
+	}, func(error) {
+		for i, group := range groups {
+			if !sound[i] {
+				ch.dormant = append(ch.dormant, group)
+			}
+		}
+		ch.running = false
+		ch.next()
 	})
 }
 

@@ -17,6 +17,14 @@ type Dormancy interface {
 	WithContent() []uint64
 	// File loads a replica if it is dormant, and returns its file. That is nil if the group has none here.
 	File(group uint64) *File
+	// Base loads nothing, and returns nil unless the replica is dormant.
+	Base(group uint64) *DormantBase
+}
+
+// DormantBase is a dormant replica's base record, and the entry at which its file stands.
+type DormantBase struct {
+	datadir.Base
+	Index uint64
 }
 
 // Dormant is what memory holds of such a replica's file, beyond its base record.

@@ -240,9 +240,6 @@ func (f *File) Damaged() bool { return f.state == damaged }
 // Forgone reports whether it may be pinned all the same, as of the log's base.
 func (f *File) Forgone() bool { return f.state == damaged && f.forgone }
 
-// Misleading reports whether it takes no more entries, and yet may still have its database's name.
-func (f *File) Misleading() bool { return f.state == damaged && !f.quarantined }
-
 // fedOn reports whether entries are going into the file.
 func (f *File) fedOn() bool { return f.state <= probing }
 
