@@ -26,13 +26,13 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
 - [Stock SQLite finds rows missing from an older index on `jsonb_extract()` in a replica's file](older-index-on-edited-json-differs-for-stock-sqlite.md)
 - [Among three, a restart within 10 s of another machine's death waits for an operator](one-dead-machine-of-three-stops-a-restart.md)
+- [A panic in a node's scheduler or router ends it](panic-in-the-router-ends-the-node.md)
 - [Some of SQLite is refused](promise2-parts-of-sqlite-are-refused.md)
 - [A recovery from a bucket that was rolled back exits 0](recovery-from-a-rolled-back-bucket-exits-0.md)
 - [After the loss of all nodes, a recovery lacks the last seconds](recovery-lacks-the-last-seconds.md)
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A removed machine keeps the secret](removed-machine-keeps-the-secret.md)
 - [A report beside a staged write can get `NOT_APPLIED` just after many other writes](report-after-many-writes-is-ended.md)
-- [A rescue ignores the backup if the only copy is damaged and set aside](rescue-ignores-the-backup-beside-a-damaged-copy.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
 - [A revocation that no remaining copy has is undone](revocation-that-no-copy-has-is-undone.md)
@@ -42,8 +42,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
 - [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
-- [A stop exits 0 beside a file that it has found damaged](stop-exits-0-beside-a-file-it-found-damaged.md)
-- [A stop exits 0 if an idle `NAME.db` was overwritten while its node ran](stop-passes-over-a-dormant-file.md)
 - [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
@@ -199,6 +197,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Stopping or moving the backup during an outage deleted the unsaved history](replacing-an-archive-drops-the-spool.md)
 - [After two restores, replicas differed unnoticed, and the last copy of a write was destroyed](replicas-differ-unnoticed-after-two-restores.md)
 - [The backup confused databases that had had the same name](rescue-deletes-a-live-namesake.md)
+- [A rescue ignored the backup if the only copy was damaged and set aside](rescue-ignores-the-backup-beside-a-damaged-copy.md)
 - [A rescue refused a database that had just moved, and that only the backup had](rescue-ignores-the-backup-of-a-moved-database.md)
 - [A rescue dropped the databases that only the backup had](rescue-of-a-lost-cell-ignores-the-backup.md)
 - [A rescue dropped all that the backup had, for one damaged pack](rescue-passes-over-a-backup-with-one-bad-pack.md)
@@ -251,8 +250,10 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [`flotilla sql --all` failed for a result over 32 MiB](sql-all-has-no-cursor.md)
 - [After a failed large write, a database could pass its size limit](staged-pages-raise-the-size-limit.md)
 - [A large write ended snapshots before it had committed](staging-ends-reports.md)
+- [A stop exited 0 beside a file that it had found damaged](stop-exits-0-beside-a-file-it-found-damaged.md)
 - [A stop exited 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
 - [Stopping the backup left a new database unsaved](stop-leaves-a-new-database-unsaved.md)
+- [A stop exited 0 if an idle `NAME.db` was overwritten while its node ran](stop-passes-over-a-dormant-file.md)
 - [Stopping the backup with a full bucket and a dead leader deleted the unsaved history](stop-with-a-full-bucket-drops-the-spool.md)
 - [A stop exited 0 beside an older `NAME.db` if its manifest had been touched too](touched-manifest-hides-an-older-file.md)
 - [A stop exited 0 beside files that nobody had judged](stop-exits-0-beside-an-unjudged-file.md)

@@ -6,6 +6,10 @@ Status: open
 
 **Cause.** `main` sets its handlers only after Go's runtime has started and `tuneProcess` has executed the program again. The data directory is not open by then. Setting them sooner would narrow the gap, but not close it.
 
+**Why no fix is possible.** `execve` resets every handler, and a process can be signalled from then on, before its first instruction. Only its parent can have the signal blocked or ignored by then.
+A static program whose first system call blocks SIGTERM, and whose second exits with 75, was started and signalled as the test does it. It died of the signal in 396 runs of 1,000.
+Such an end is never taken for exit 0, and no file has been touched.
+
 **Test.** `cli.TestSIGTERMRightAfterTheStartGivesAnExitCode`, which is expected to fail unless the handlers win the race.
 
 **Found by.** The testers who recorded histories.

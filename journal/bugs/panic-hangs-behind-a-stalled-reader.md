@@ -10,8 +10,7 @@ Status: fixed
 
 **Fix.** The scheduler's workers, and the router's sweep and receiver, write the trace themselves, and exit with 2 after a second at most (`logging.ExitOnPanic`).
 
-The process still ends. A panic there leaves lists half changed on which `NOT_APPLIED` rests as proof, and a call that stays in one after its answer could run twice.
-A restart costs only time. So the exit is not the bug: it turns an unknown one into a crash, which every promise allows for. A panic that is found there is a bug of its own.
+[The process still ends](panic-in-the-router-ends-the-node.md).
 
 **Test.** `route.TestAPanicEndsTheProcessBehindAStalledReader`.
 

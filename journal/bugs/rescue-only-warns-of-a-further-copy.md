@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** They are compared before anything is given up, and again whenever a source turns out to be damaged (`rescue/sources.go`). That database's rescue is refused, and names the node. The operator salvages the copy, or
 adds `--without-damaged`. `--node` would not do for that, since it also leaves the backup out. A rescue still does not join one node's log with another's file.
 
-**Test.** `simulation.TestARescueTellsOfAFurtherCopyThatIsDamaged`.
+**Test.** `simulation.TestARescueTellsOfAFurtherCopyThatIsDamaged`. With the refusal taken out of `checkFurthest` it was seen to fail: the rescue succeeded, with only its warning.
 
 **Cost.** A new refusal. It also comes if the further entries held no write, which a copy's description does not tell.

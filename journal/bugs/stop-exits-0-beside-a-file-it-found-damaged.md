@@ -1,11 +1,15 @@
-# A stop exits 0 beside a file that it has found damaged
+# A stop exited 0 beside a file that it had found damaged
 
-Status: open
-
-**How it showed.** A replica's file was overwritten under a running node, in part or by an older one. SIGTERM found that, left only `NAME.db.damaged`, and exited 0. With the file removed, it exits 75. Nothing is lost, and no wrong file bears the name.
-
-**Cause.** By the code, `Engine.Unfinished` counts the files that still bear a database's name, and passes over a damaged one.
-
-**Test.** `sim.TestStopThatFindsAFileDamagedIsNotClean`, which is expected to fail.
+Status: fixed
 
 **Found by.** The tester of the core.
+
+**How it showed.** A replica's file was overwritten under a running node, in part or by an older one. SIGTERM found that, left only `NAME.db.damaged`, and exited 0. With the file removed, it exited 75. Nothing was lost, and no wrong file bore the name.
+
+**Cause.** `Engine.Unfinished` counted a damaged file only while it still had its database's name.
+
+**Fix.** It counts every one, so exit 0 means that each replica has a sound file. [Dormant replicas](stop-passes-over-a-dormant-file.md) come under the same rule.
+
+**Test.** `sim.TestStopThatFindsAFileDamagedIsNotClean`.
+
+**Cost.** A node exits 75 until its damaged files have been replaced, and so does one that has given a file up for want of room.

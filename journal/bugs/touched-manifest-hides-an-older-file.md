@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** A manifest vouches for one exact ctime, whose mark is the fraction of a second in its mtime (`pages/touched.go`). A checkpoint renews the mark only if it fitted before. A stop reads every loaded replica's file that lacks it, open or not.
 No format changes, and a clock that is set back hides nothing.
 
-A file that is replaced during its own checkpoint, or under a running node while its replica is dormant, is still found only later: by use, by the search for rot, or in the second case by the next start.
+A file that is replaced during its own checkpoint is still found only later, by use or by the search for rot. [Dormant replicas](stop-passes-over-a-dormant-file.md) came later.
 On a file system with whole seconds the mark says no more than the order did.
 
 **Test.** `sim.TestStopBesideAFileThatWasPutBackBeforeItsManifestWasCopied`, `pages.TestACheckpointVouchesOnlyForAFileThatWasVouchedFor`.
