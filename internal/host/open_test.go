@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -54,7 +55,9 @@ func TestWorkThatEndsWhileTheHostOpens(t *testing.T) {
 		}
 		return nil
 	})
-	check(t, n.host.Close())
+	if err := n.host.Close(); !errors.Is(err, multiraft.ErrFilesBehind) {
+		t.Fatalf("a stop beside a damaged file ends with %v", err)
+	}
 	defer n.transport.Close()
 	check(t, os.RemoveAll(filepath.Dir(fileOf("missing"))))
 

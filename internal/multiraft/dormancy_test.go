@@ -119,8 +119,14 @@ func TestAStopNeedsEvidenceForDormantFilesToo(t *testing.T) {
 
 // dormantFiles returns a cell whose group has been written twice, and the name of b's file.
 func dormantFiles(t *testing.T) (c *cell, file string) {
+	return dormantAfter(t, wholePages, "credit") // whole, and then here and there
+}
+
+var wholePages = strings.Repeat("debit", 2500)
+
+func dormantAfter(t *testing.T, writes ...string) (c *cell, file string) {
 	c = newCell(t)
-	for _, text := range []string{strings.Repeat("debit", 2500), "credit"} { // whole, and then here and there
+	for _, text := range writes {
 		c.check(c.await(func(done func(error)) {
 			c.nodes["a"].Lead(1, nil, func(p *Proposer, err error) {
 				c.check(err)
@@ -145,10 +151,9 @@ func dormantFiles(t *testing.T) (c *cell, file string) {
 
 func TestAStopLoadsOnlyTheDormantFilesThatAreInDoubt(t *testing.T) {
 	for removed, want := range map[bool]error{false: nil, true: ErrFilesBehind} {
-		c, file := dormantFiles(t)
+		c, file := dormantAfter(t, wholePages)
 		b := c.nodes["b"]
-		c.run(31 * time.Minute) // until it is folded
-		if c.lull(); removed {
+		if removed {
 			c.check(b.disk.RemoveAll(file))
 		}
 		c.check(c.await(func(done func(error)) { b.Shutdown(func() { done(nil) }) }))

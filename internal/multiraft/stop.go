@@ -357,8 +357,8 @@ func (e *Engine) Unfinished() error {
 		}
 	}
 	if damaged > 0 && e.stop.drained {
-		return fmt.Errorf("%w (databases: %d, of which %d are damaged or had no room: use the files of the other nodes)",
-			ErrFilesBehind, behind+damaged, damaged)
+		return fmt.Errorf("%w (databases: %d, of which %d are damaged or had no room, and so need another "+
+			"node's sound copy)", ErrFilesBehind, behind+damaged, damaged)
 	}
 	if behind > 0 && e.stop.drained {
 		return fmt.Errorf("%w (databases: %d)", ErrFilesBehind, behind)

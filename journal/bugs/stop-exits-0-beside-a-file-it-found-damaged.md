@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It counts every one, so exit 0 means that each replica has a sound file. [Dormant replicas](stop-passes-over-a-dormant-file.md) come under the same rule.
 
-**Test.** `sim.TestStopThatFindsAFileDamagedIsNotClean`.
+**Test.** `sim.TestStopThatFindsAFileDamagedIsNotClean`. `host.TestWorkThatEndsWhileTheHostOpens` required a clean stop beside a damaged file on its way, and now requires the error.
 
 **Cost.** A node exits 75 until its damaged files have been replaced, and so does one that has given a file up for want of room.
