@@ -242,6 +242,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A small log filled up for good with its replicas' own records](small-log-is-full-for-good.md)
 - [A small write waited for the long one behind it](small-write-waits-for-the-long-one-behind-it.md)
 - [`PRAGMA max_page_count` showed no limit on a snapshot](snapshot-shows-no-size-limit.md)
+- [Behind `deploy/haproxy.cfg`, a WebSocket to a silent machine hung for ten minutes](socket-hangs-ten-minutes-behind-haproxy.md)
 - [With two sound replicas running, only a rescue ended an outage](sound-majority-needs-accept-data-loss.md)
 - [Damage that only the spare connection met was reported to the client](spare-connection-reports-damage-to-the-client.md)
 - [A split of the directory lost usage after a clock had been ahead](split-after-a-fast-clock-loses-usage.md)
