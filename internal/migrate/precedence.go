@@ -10,29 +10,30 @@ import (
 // A ledger can have names that the cluster lacks: its database came from another, or the rest of a folder has yet to
 // be submitted. They count too when a migration is judged. See journal/bugs/earlier-file-runs-after-a-later-one.md.
 
-// listSince has the rows that are no older than one. Those before the cluster's first migration are of a history that
-// was replaced, whose numbers mean nothing now.
+// listSince has the rows that are no older than one. The history has gone on past any that a database had before the
+// preceding migration: it was withdrawn, renamed or replaced, and its number means nothing now.
 const listSince = `SELECT name FROM libsql_flotilla_migrations WHERE ltrim(applied_at, 'before ') >=
 	(SELECT ltrim(applied_at, 'before ') FROM libsql_flotilla_migrations WHERE name = '%s')`
 
 // checkDue refuses a migration of c that a ledger lacks, if it would run a second time or out of order.
 func (c *catalog) checkDue(next script, ledger map[string]string, firstColumn func(sql string) ([]string, error)) error {
 	var ahead []string // that the cluster does not know
+	place := c.index(next.name)
 	for _, name := range slices.Sorted(maps.Keys(ledger)) {
 		switch i := c.index(name); {
-		case i > c.index(next.name):
+		case i > place:
 			return errOvertaken(name)
 		case i >= 0:
 		case next.is(ledger[name]):
 			return refusal(fmt.Sprintf("it has had the same SQL as %s; use --skip, or add a comment to the file if it is to run twice", name))
-		case Compare(name, next.name) > 0 && !slices.Contains(c.withdrawn, name):
+		case version(name) != nil && Compare(name, next.name) >= 0 && !slices.Contains(c.withdrawn, name):
 			ahead = append(ahead, name)
 		}
 	}
-	if len(ahead) == 0 {
+	if len(ahead) == 0 || place < 1 {
 		return nil
 	}
-	current, err := firstColumn(fmt.Sprintf(listSince, strings.ReplaceAll(c.history[0].name, "'", "''")))
+	current, err := firstColumn(fmt.Sprintf(listSince, strings.ReplaceAll(c.history[place-1].name, "'", "''")))
 	if i := slices.IndexFunc(ahead, func(name string) bool { return slices.Contains(current, name) }); i >= 0 {
 		return errOvertaken(ahead[i])
 	}
@@ -40,7 +41,7 @@ func (c *catalog) checkDue(next script, ledger map[string]string, firstColumn fu
 }
 
 func errOvertaken(by string) error {
-	return refusal(fmt.Sprintf("it has had the later %s already; give this file a higher number, or make its change by hand "+
+	return refusal(fmt.Sprintf("it has had %s already, which does not come before it; give this file a higher number, or make its change by hand "+
 		"if it needs it, and then use --skip", by))
 }
 

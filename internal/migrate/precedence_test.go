@@ -14,13 +14,16 @@ import (
 func TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere(t *testing.T) {
 	const other = "INSERT INTO t VALUES (2)"
 	first, next := Migration{"1", "CREATE TABLE IF NOT EXISTS t (n)"}, Migration{"5", insert}
+	second := Migration{"2", "SELECT 2"}
 	for what, c := range map[string]struct {
 		had       []Migration // in order
 		withdrawn bool        // the last of them is
 		refusal   string
 	}{
 		"it has an earlier one":           {had: []Migration{first, {"4", other}}},
-		"it has a later one":              {had: []Migration{first, {"10", other}}, refusal: "the later 10"},
+		"it has a later one":              {had: []Migration{first, {"10", other}}, refusal: "had 10 already"},
+		"it has another of that number":   {had: []Migration{first, {"5_other", other}}, refusal: "had 5_other already"},
+		"the history has gone past it":    {had: []Migration{first, {"10", other}, second}},
 		"the later one was withdrawn":     {had: []Migration{first, {"10", other}}, withdrawn: true},
 		"the history was started afresh":  {had: []Migration{{"10", other}, first}},
 		"the file was renumbered":         {had: []Migration{first, {"05", insert}}, refusal: "the same SQL as 05"},
@@ -31,14 +34,16 @@ func TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere(t *testing.T) {
 			t.Parallel()
 			f, ctx := startFleet(t), t.Context()
 			must(0, f.submit(first.Name, first.SQL))
-			if last := c.had[len(c.had)-1]; c.withdrawn {
+			if last := c.had[len(c.had)-1]; last == second {
+				must(0, f.submit(last.Name, last.SQL))
+			} else if c.withdrawn {
 				must(0, f.submit(last.Name, last.SQL))
 				must(0, f.Withdraw(ctx, last.Name))
 			}
 			past := []hrana.Statement{hrana.SQL(takeLock), hrana.SQL(first.SQL), hrana.SQL(createLedger)}
 			for i, m := range c.had {
 				past = append(past, hrana.SQL("INSERT INTO libsql_flotilla_migrations VALUES (?, ?, ?)",
-					m.Name, m.checksum(), []string{"before 2020-01-01 00:00:00", "2020-01-02 00:00:00.000"}[i]))
+					m.Name, m.checksum(), []string{"before 2020-01-01 00:00:00", "2020-01-02 00:00:00.000", "2020-01-03 00:00:00"}[i]))
 			}
 			past = append(past, hrana.SQL("COMMIT"))
 			f.create("acme", noTable)
