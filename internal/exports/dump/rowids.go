@@ -96,13 +96,22 @@ func (d *Dump) checkFed(ctx context.Context, r *Replay, o object) error {
 	return nil
 }
 
-// rowIDFor returns the name by which a trigger reads a new row's rowid, if it does so and mentions an index.
+// rowIDFor returns the name by which a trigger reads its row's rowid, if it does so and mentions an index.
 func rowIDFor(trigger, index object) string {
 	tokens := sqlite.Outline(trigger.sql, len(trigger.sql))
-	for i := 2; i < len(tokens); i++ {
-		if tokens[i-2] == "NEW" && tokens[i-1] == "." && slices.Contains([]string{"ROWID", "_ROWID_", "OID"}, tokens[i]) &&
-			slices.Contains(tokens, sqltext.Upper(index.name)) {
-			return tokens[i]
+	if !slices.Contains(tokens, sqltext.Upper(index.name)) {
+		return ""
+	}
+	for i := 2; i < len(tokens)-1; i++ {
+		switch tokens[i] {
+		case "ROWID", "_ROWID_", "OID":
+			if of := tokens[i-2] + tokens[i-1]; of == "NEW." || of == "OLD." || tokens[i-1] == "SELECT" && tokens[i+1] == "," {
+				return tokens[i]
+			}
+		case "LAST_INSERT_ROWID":
+			if !slices.Contains(tokens[:i], ";") { // or else it may be another table's
+				return "ROWID"
+			}
 		}
 	}
 	return ""

@@ -34,13 +34,16 @@ func TestAnIndexThatATriggerFeedsIsRefusedIfItsRowsMayBeRenumbered(t *testing.T)
 			return "CREATE VIRTUAL TABLE f USING " + module + "; INSERT INTO f (a, rowid) SELECT 'x', value FROM json_each('" + rowids + "');"
 		}
 		for sql, refused := range map[string]bool{
-			keyed + rows + index("[2,3]") + trigger:                                       true,
-			keyed + rows + index("[2]") + trigger:                                         true,
-			keyed + rows + index("[1,2]") + trigger:                                       false,
-			keyed + rows + index("[]") + trigger:                                          false,
-			numbered + rows + index("[2]") + trigger:                                      false,
-			keyed + rows + index("[2,3]") + strings.Replace(trigger, ". rowid", ".id", 1): false,
-			keyed + index("[]") + strings.Replace(trigger, "= 2", "= '2'", 1) + rows:      false,
+			keyed + rows + index("[2,3]") + trigger:                                                                              true,
+			keyed + rows + index("[2,3]") + strings.Replace(trigger, "new . rowid", "old.oid", 1):                                true,
+			keyed + rows + index("[2,3]") + strings.Replace(trigger, "new . rowid", "last_insert_rowid()", 1):                    true,
+			keyed + rows + index("[2,3]") + strings.Replace(trigger, ") VALUES (new . rowid)", ", a) SELECT rowid, a FROM t", 1): true,
+			keyed + rows + index("[2]") + trigger:                                                                                true,
+			keyed + rows + index("[1,2]") + trigger:                                                                              false,
+			keyed + rows + index("[]") + trigger:                                                                                 false,
+			numbered + rows + index("[2]") + trigger:                                                                             false,
+			keyed + rows + index("[2,3]") + strings.Replace(trigger, ". rowid", ".id", 1):                                        false,
+			keyed + index("[]") + strings.Replace(trigger, "= 2", "= '2'", 1) + rows:                                             false,
 		} {
 			path, d := filepath.Join(t.TempDir(), "db"), Recognize(strings.NewReader(sql))
 			if err := d.Load(t.Context(), path); err != nil {
