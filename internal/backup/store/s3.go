@@ -177,7 +177,7 @@ func (s *s3) putParts(ctx context.Context, key string, p *part, rest io.Reader) 
 }
 
 func (s *s3) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	body, size, err := s.get(ctx, key, offset, length)
+	body, size, _, err := s.get(ctx, key, offset, length)
 	if err != nil || size >= 0 {
 		return body, err
 	}
@@ -185,11 +185,14 @@ func (s *s3) Get(ctx context.Context, key string, offset, length int64) (io.Read
 		if read == length {
 			return io.EOF
 		}
-		next, _, err := s.get(ctx, key, offset+read, 1)
+		next, size, cut, err := s.get(ctx, key, offset+read, 1)
 		if err != nil {
 			return err
 		}
 		defer next.Close()
+		if size != 0 && !cut { // the store has that byte, whether or not it arrives
+			return io.ErrUnexpectedEOF
+		}
 		_, err = io.ReadFull(next, make([]byte, 1))
 		return cmp.Or(err, io.ErrUnexpectedEOF)
 	}}, nil
@@ -212,23 +215,27 @@ func (u *unmeasured) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// get also returns the size of the body, which is negative if the answer does not tell it.
-func (s *s3) get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
+// get also returns the size of the body, which is negative if the answer does not tell it, and whether
+// [heedsRanges] has cut it out.
+func (s *s3) get(ctx context.Context, key string, offset, length int64) (_ io.ReadCloser, size int64, cut bool, _ error) {
 	var o minio.GetObjectOptions
 	if length != Rest {
 		o.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	} else if offset > 0 {
 		o.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
+	body, info, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return http.NoBody, 0, nil // as a file reads past its end
+		return http.NoBody, 0, false, nil // as a file reads past its end
 	}
-	return body, info.Size, explainS3(err)
+	return body, info.Size, header.Get(cutHeader) != "", explainS3(err)
 }
 
 // heedsRanges cuts a range out of a whole object. HTTP lets a server or proxy answer with that, and 200.
 type heedsRanges struct{ http.RoundTripper }
+
+// cutHeader marks such an answer, which does not say that the range exists.
+const cutHeader = "Flotilla-Cut"
 
 func (t heedsRanges) RoundTrip(q *http.Request) (*http.Response, error) {
 	answer, err := t.RoundTripper.RoundTrip(q)
@@ -241,6 +248,7 @@ func (t heedsRanges) RoundTrip(q *http.Request) (*http.Response, error) {
 		answer.Body.Close()
 		return nil, err
 	}
+	answer.Header.Set(cutHeader, "1")
 	answer.Body = readCloser{io.LimitReader(answer.Body, last-first+1), answer.Body}
 	return answer, nil
 }

@@ -314,6 +314,8 @@ func TestAStoreMayBeSilentWhileItCompletesAnUpload(t *testing.T) {
 }
 
 func TestABrokenAnswerWithoutALengthIsNoShortObject(t *testing.T) {
+	var sent atomic.Int64 // of each body
+	sent.Store(5)
 	s := behind(t, storetest.Start(t), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 		answer := httptest.NewRecorder()
 		store.ServeHTTP(answer, r)
@@ -321,7 +323,7 @@ func TestABrokenAnswerWithoutALengthIsNoShortObject(t *testing.T) {
 		w.Header().Del("Content-Length")
 		w.Header().Set("Transfer-Encoding", "identity") // so the body ends with the connection
 		if w.WriteHeader(answer.Code); answer.Code < 300 {
-			answer.Body.Truncate(min(answer.Body.Len(), 5))
+			answer.Body.Truncate(min(answer.Body.Len(), int(sent.Load())))
 		}
 		answer.Body.WriteTo(w)
 	})
@@ -333,5 +335,9 @@ func TestABrokenAnswerWithoutALengthIsNoShortObject(t *testing.T) {
 		if broken := len(want) > 5; broken && !errors.Is(err, io.ErrUnexpectedEOF) || !broken && (err != nil || string(got) != want) {
 			t.Errorf("range %v is %q: %v", r, got, err)
 		}
+	}
+	sent.Store(0)
+	if got, err := get(t, s, "a", 0, Rest); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("if the second look breaks too, it is %q: %v", got, err)
 	}
 }
