@@ -79,7 +79,7 @@ docs/operations.md shows how to put an export in place of a live database.`,
 	flags.BoolVar(&im.incomplete, "incomplete", false,
 		"import an export that was not finished, or a salvage that lacks databases or holds")
 	addWholeFlag(cmd, &im.whole)
-	cmd.PreRunE = func(*cobra.Command, []string) error { return refuseEmpty(cmd, "applied-through") }
+	needValues(cmd, "applied-through")
 	return cmd
 }
 

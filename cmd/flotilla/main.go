@@ -131,7 +131,7 @@ func exitOnSecondSignal() {
 func execute(ctx context.Context, root *cobra.Command) int {
 	parsed := false // errors before this is set are about the command line itself
 	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
-		err := errors.Join(bindEnvironment(cmd.Flags()), refuseURLs(cmd, args),
+		err := errors.Join(bindEnvironment(cmd.Flags()), refuseURLs(cmd, args), refuseEmpty(cmd.Flags()),
 			cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		parsed = err == nil
 		return err
@@ -162,6 +162,25 @@ func exitCode(err error) int {
 		return e.code
 	}
 	return exitFailure
+}
+
+// needsValue annotates a flag without which its command would change more, or something else.
+const needsValue = "needs-value"
+
+func needValues(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		cmd.Flags().SetAnnotation(name, needsValue, []string{})
+	}
+}
+
+// refuseEmpty keeps an unset variable from passing for such a flag that was left out.
+func refuseEmpty(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(f *pflag.Flag) {
+		if f.Annotations[needsValue] != nil && f.Value.String() == "" {
+			err = usageErrorf("--%s needs a value", f.Name)
+		}
+	})
+	return err
 }
 
 // notFromEnvironment annotates a flag that only the command line sets.

@@ -64,6 +64,19 @@ func TestExitCodes(t *testing.T) {
 	}
 }
 
+func TestAnUnsetVariableDoesNotWidenAChange(t *testing.T) {
+	for _, line := range []string{
+		"db restore --all --undo --before-migration=",
+		"set-aside purge --all --yes --node=", "set-aside purge --all --yes --id=", "set-aside purge --all --yes --reason=",
+		"migrate --applied-through=", "db import dir --applied-through=",
+	} {
+		code, output := runCommand(t, strings.Fields(line+" --url 127.0.0.1:1")...)
+		if code != exitUsage || !strings.Contains(output, "needs a value") {
+			t.Errorf("flotilla %s: exit code %d: %s", line, code, output)
+		}
+	}
+}
+
 func TestATenantsErrorCannotSteerTheTerminal(t *testing.T) {
 	var out bytes.Buffer
 	root := &cobra.Command{SilenceErrors: true, SilenceUsage: true}

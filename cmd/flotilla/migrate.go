@@ -113,17 +113,10 @@ func newMigrateCommand() *cobra.Command {
 		if flags.Changed("amend") && !flags.Changed("applied-through") {
 			return usageErrorf("--amend needs --applied-through")
 		}
-		return refuseEmpty(cmd, "applied-through")
+		return nil
 	}
+	needValues(cmd, "applied-through")
 	return cmd
-}
-
-// refuseEmpty keeps an unset variable from passing for a flag that was left out.
-func refuseEmpty(cmd *cobra.Command, flag string) error {
-	if f := cmd.Flags().Lookup(flag); f.Changed && f.Value.String() == "" {
-		return usageErrorf("--%s needs a value", flag)
-	}
-	return nil
 }
 
 func (m *migrator) run(ctx context.Context, args []string) (err error) {
@@ -231,7 +224,7 @@ func (m *migrator) runRelease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.warn(done)
+	m.noteUnsaved(done)
 	l, err := m.await(ctx)
 	if err != nil {
 		return fmt.Errorf("%s is released, but may not have caught up: %w", m.release, err)
@@ -239,8 +232,8 @@ func (m *migrator) runRelease(ctx context.Context) error {
 	return m.reportAll(ctx, l)
 }
 
-// warn says, now and in a later report as JSON, that the backup lacks a change, if it does.
-func (m *migrator) warn(done client.Revoked) {
+// noteUnsaved says, now and in a later report as JSON, that the backup lacks a change, if it does.
+func (m *migrator) noteUnsaved(done client.Revoked) {
 	m.warnUnsaved(done)
 	m.warning = done.Warning
 }
@@ -285,7 +278,7 @@ func (m *migrator) start(ctx context.Context, l migrate.Listing, plan []migrate.
 		if err != nil {
 			return err
 		}
-		m.warn(done)
+		m.noteUnsaved(done)
 		m.done = append(m.done, "resumed "+all[i].Name)
 	}
 	if (m.retry || len(m.skip) > 0) && len(all) > 0 {

@@ -57,6 +57,7 @@ with 3, and names them, if some databases could not be restored.`,
 	f.BoolVar(&q.Undo, "undo", false, "go back to what the last restore replaced")
 	f.BoolVar(&q.Again, "again", false, "restore even if the last restore was to the same state")
 	f.BoolVar(&q.DryRun, "dry-run", false, "change nothing, and count the batches of writes that would be taken back")
+	needValues(cmd, "before-migration")
 	cmd.MarkFlagsMutuallyExclusive("all", "only")
 	cmd.MarkFlagsMutuallyExclusive("at", "undo")
 	cmd.MarkFlagsMutuallyExclusive("at", "before-migration")

@@ -125,6 +125,7 @@ is kept, and the command exits 3, unless you add --last-copies.`,
 		}),
 	}
 	filter.bind(cmd)
+	needValues(cmd, "node", "id", "reason")
 	// These free more disk, or with less typing; how much was not measured. They are off because a
 	// purge cannot be undone. Give --all once every copy has been looked at, --last-copies once the
 	// data is salvaged or not wanted, and --yes in scripts. See journal/decisions/proof.md.
