@@ -288,3 +288,12 @@ func TestWhatTheConsoleShowsIsTrue(t *testing.T) {
 		t.Errorf("the verdict of a paused node stood for %v", time.Since(paused))
 	}
 }
+
+func TestTheRefusalOfABrowsersRepeatDoesNotPassForTheActions(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, 1)
+	d.create("acme")
+	d.visit("acme")
+	d.lose(1, "/fork")
+	d.expect("a lost answer", d.act("#fork", "copy"), "may have taken effect")
+}

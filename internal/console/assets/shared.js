@@ -116,11 +116,15 @@ export async function call(path, { body, method = body ? "POST" : "GET", timeout
   const useless = response.status === 401 || (response.status === 403 && path === "v1/status");
   if (useless) askForToken(token ? reply.message : "");
   const refused = response.status < 500 || reply.code === "NOT_APPLIED";
-  throw Object.assign(new Error(reply.message), { refused });
+  throw Object.assign(new Error(reply.message), { refused, status: response.status });
 }
 
 /** @type {(path: string, options: Parameters<typeof call>[1]) => Promise<any>} call, for a request that changes something */
 export const act = (path, options) => call(path, options).catch((error) => {
+  // A browser sends a request again, unseen, if its connection closes. These answers may be the repeat's.
+  if (error.refused && [404, 409, 503].includes(error.status)) {
+    throw new Error(`${error.message} (If the browser lost an answer and sent this again, the first may have taken effect: check.)`);
+  }
   if (error.refused || error.message.startsWith("OUTCOME_UNKNOWN")) throw error;
   throw new Error("OUTCOME_UNKNOWN: there was no answer, so this may have taken effect.");
 });
