@@ -73,6 +73,16 @@ func random(size int) string {
 	return hex.EncodeToString(b)
 }
 
+// Enclosing returns the bucket of the outermost archive that a location is or lies in, if there is one.
+func Enclosing(at store.Location) (bucket store.Location, found bool) {
+	for parent, name := at.Split(); parent != at; parent, name = at.Split() {
+		if at = parent; archiveName.MatchString(name) {
+			bucket, found = parent, true
+		}
+	}
+	return bucket, found
+}
+
 // Create begins an archive in a bucket.
 func Create(ctx context.Context, bucket store.Location, secret *auth.Secret) (*Archive, error) {
 	doc := keyDocument{Format: format.Archive, Key: make([]byte, 32), Started: time.Now().UTC()}

@@ -70,6 +70,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [`node confirm` admitted a directory that the node knew to be a copy](confirmed-old-disk-loses-writes.md)
 - [The console acted twice, or on something else than it showed](console-applies-one-write-twice.md)
 - [The console dropped a table whose copy lacked rows](console-drops-a-table-whose-copy-lacks-rows.md)
+- [The console showed a refusal for an action that had taken effect](console-is-told-that-its-action-changed-nothing.md)
 - [A copy of an import without a record got every migration](copy-of-an-import-gets-every-migration.md)
 - [A large cursor lost rows](cursor-cut-behind-nginx-reads-as-complete.md)
 - [A cursor of many steps was refused long before its 8 GiB](cursor-of-many-steps-ends-at-32-mib.md)
@@ -83,8 +84,10 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The demo took more disk than the README said](demo-takes-more-disk-than-stated.md)
 - [Deno's own repeat applied a write twice](deno-write-is-doubled-behind-haproxy.md)
 - [A drill blamed the backup for what a tenant's own SQL had done](drill-fails-a-faithful-copy.md)
+- [A restore's dry run said "no writes" if they came before an undelete](dry-run-misses-writes-before-an-undelete.md)
 - [After a dump's import, a search found other rows](dump-renumbers-rows-under-a-search-index.md)
 - [A database from another cluster got a migration after a later one](earlier-file-runs-after-a-later-one.md)
+- [An empty flag made a purge or an undo take everything](empty-flag-widens-a-change.md)
 - [Erased and expired databases left objects, and one bad mark hid all deletions](erase-is-overtaken-by-an-upload.md)
 - [An erasure leaves the pages of an interrupted upload](erase-leaves-an-unfinished-upload.md)
 - [A token that had ended went on acting](expired-token-goes-on-writing.md)
@@ -251,6 +254,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [`flotilla sql --all` failed for a result over 32 MiB](sql-all-has-no-cursor.md)
 - [After a failed large write, a database could pass its size limit](staged-pages-raise-the-size-limit.md)
 - [A large write ended snapshots before it had committed](staging-ends-reports.md)
+- [`backup start` at the URL that the status prints hid the backup from every recovery](start-at-the-printed-url-hides-the-archive.md)
 - [A stop exited 0 beside a file that it had found damaged](stop-exits-0-beside-a-file-it-found-damaged.md)
 - [A stop exited 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
 - [Stopping the backup left a new database unsaved](stop-leaves-a-new-database-unsaved.md)
@@ -267,6 +271,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A test of backup failed now and then, on a folder that was being deleted](test-walks-a-folder-that-is-deleted.md)
 - [Three databases could take all of a node's connections](three-databases-take-all-connections.md)
 - [A rehearsal's token opened the real cluster](token-of-one-cluster-opens-another.md)
+- [A broken download passed for damage if the second look broke too](twice-broken-download-passes-for-damage.md)
 - [An undelete forgot a later suspension, spent keys and the last restore](undelete-forgets-what-came-after-its-state.md)
 - [An undelete was refused for good while the nodes were still saving its last state](undelete-is-refused-while-its-copies-are-saved.md)
 - [A database that was undeleted with `--migrate` could not be restored `--before-migration`](undeleted-canary-cannot-undo-its-migration.md)

@@ -144,3 +144,17 @@ func TestAnArchiveThatWasDeletedFromADirectoryCanBeLeft(t *testing.T) {
 		t.Error(out)
 	}
 }
+
+func TestNoArchiveIsBegunInsideAnother(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	first := s.awaitSaved().Archive
+	if s.want(0, `"keep": "1w"`, "backup start --json --keep 7d", first); s.awaitSaved().Archive != first {
+		t.Error("a start at its own archive began another")
+	}
+	s.bucket = storetest.Start(t)
+	s.start()
+	s.want(1, "is in an archive", "backup start", first)
+	s.want(1, "is in an archive", "backup start", strings.Replace(first, "?", "/inner?", 1))
+}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -54,4 +55,25 @@ func TestARestoreCanBeUndoneAfterAnUndelete(t *testing.T) {
 	s.must(s.node().Delete("acme"))
 	s.want(0, "Undeleted", "db restore acme --at", undone)
 	s.want(1, "nothing to undo", "db restore acme --undo --again")
+}
+
+func TestADryRunCountsTheWritesBeforeAnUndelete(t *testing.T) {
+	t.Parallel()
+	const writes = 20
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	at := s.bookmark("acme")
+	for range 2 {
+		for range writes / 2 {
+			s.exec("acme", insert)
+		}
+		s.must(s.node().Delete("acme"))
+		s.want(0, "Undeleted", "db undelete acme")
+	}
+	var answer struct{ Commits int }
+	s.must(s.node().Admin(http.MethodPost, "/v1/databases/acme/restore", map[string]any{"at": at, "dry_run": true}, &answer))
+	if answer.Commits < writes || answer.Commits >= 2*writes {
+		t.Errorf("it counts %d of %d", answer.Commits, writes)
+	}
 }

@@ -133,8 +133,8 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 			return err
 		}
 		if o.DryRun {
-			done = b.foresee(ctx, o, at, next.Mark)
-			return nil
+			done, err = o.foresee(ctx, b, a, at, next.Mark)
+			return err
 		}
 		f.life, f.bookmark = heirOf(ctx, b, a, h.Database, cmp.Or(at.Time, next.Time), since), next.Bookmark
 		if err := f.migrate(ctx, b.o.Migrations, o.Name, o.Copy); err != nil {
@@ -185,17 +185,34 @@ func (o order) settledBy(last receipt) (Rewound, bool) {
 	return done, done.Unchanged != ""
 }
 
-// foresee counts entries, of which a few may be elections.
-func (b *Backup) foresee(ctx context.Context, o order, asked backup.At, reached backup.Mark) Rewound {
+// foresee counts entries, of which a few may be elections, in every life that the name has had since a state.
+func (o order) foresee(ctx context.Context, b *Backup, a *reader, asked backup.At, reached backup.Mark) (Rewound, error) {
 	now, _ := b.savedHere(ctx, want{Group: o.Group})
 	at, _ := backup.ParseAt(reached.Bookmark)
 	kept := at.Bookmark.Index
-	if at.Bookmark.Group != o.Group {
-		kept = 0
-	} else if o.BeforeMigration != "" && !o.Undo {
+	if o.BeforeMigration != "" && !o.Undo {
 		kept = asked.Bookmark.Index + 1
 	}
-	return Rewound{Restored: Restored{o.Name, reached}, Commits: max(now.Head.Changed, kept) - kept}
+	done := Rewound{Restored: Restored{o.Name, reached}}
+	count := func(last uint64) { done.Commits, kept = done.Commits+max(last, kept)-kept, 0 }
+	if at.Bookmark.Group != o.Group {
+		view, err := a.packs.View(ctx, time.Now())
+		if err != nil {
+			return done, unreadable(err)
+		}
+		lives, err := a.Lives(ctx, o.Name, view)
+		if err != nil {
+			return done, unreadable(err)
+		}
+		for _, l := range lives[max(0, backup.IndexOf(lives, at.Bookmark.Group)):] {
+			if last := l.Newest(); l.Group != o.Group {
+				count(cmp.Or(last.Changed, last.Index))
+			}
+		}
+		kept = 0
+	}
+	count(now.Head.Changed)
+	return done, nil
 }
 
 // failure explains an error that has left the database as it was.

@@ -41,6 +41,13 @@ func (b *Backup) Start(ctx context.Context, url string, keep time.Duration, disc
 		return err
 	}
 	old, conflict := b.View().Backup, b.Status(ctx).State == saver.Conflict
+	if bucket.String() == old.Archive { // the only URL that the status prints
+		bucket, _ = bucket.Split()
+	}
+	if outer, nested := backup.Enclosing(bucket); nested {
+		return fmt.Errorf("%w: that URL is in an archive, where a recovery would not find another; give its bucket, %s",
+			outcome.ErrRefused, outer)
+	}
 	archive, fresh, err := b.archiveIn(ctx, bucket, old.Archive, conflict)
 	if discard && errors.Is(err, store.ErrNoDirectory) {
 		archive, fresh, err = b.archiveIn(ctx, bucket, "", conflict)
