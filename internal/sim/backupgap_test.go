@@ -166,6 +166,43 @@ func TestAStoreThatIsAwayHoldsNoLogAndNoMove(t *testing.T) {
 	})
 }
 
+func TestNoGapFromDisksThatFallBelowTheirReserve(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.limits.Reserve = s.limits.Log
+		s.restart(s.nodes...)
+		s.makeLeader(s.a)
+		s.pass(10 * time.Second)
+		s.awaitWrite(s.db)
+		s.turnLogsOver()
+		s.leave(-s.limits.Reserve/8, s.nodes...)
+		s.check(s.a.stats().DiskFull, "the disk has room")
+		for _, n := range s.nodes {
+			n.makeRoom()
+		}
+		s.restart(s.nodes...)
+		s.expectNoGap()
+	})
+}
+
+// The savers hang, so it is only the want of room that frees the logs.
+func TestADiskThatTakesNoWriteHoldsNoLog(t *testing.T) {
+	inParallel(t)
+	performBackedSeed(t, 0, func(s *backedScene) {
+		s.limits.Reserve = s.limits.Log
+		s.restart(s.nodes...)
+		s.makeLeader(s.a)
+		s.pass(10 * time.Second)
+		s.awaitWrite(s.db)
+		s.turnLogsOver()
+		s.check(!s.logsAreShort(), "nothing is held")
+		s.leave(-s.limits.Reserve*3/4, s.nodes...)
+		s.check(s.logsAreShort(), "the logs are still held")
+		for _, n := range s.nodes {
+			n.makeRoom()
+		}
+	})
+}
+
 func TestNoGapFromCleanStops(t *testing.T) {
 	performBacked(t, func(s *backedScene) {
 		s.pass(10 * time.Second)
