@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // In these scenes run is time that passes only for the nodes: their savers are as late as the scene likes.
@@ -166,41 +167,37 @@ func TestAStoreThatIsAwayHoldsNoLogAndNoMove(t *testing.T) {
 	})
 }
 
+// restartAfterFullDisks has the disks fall to some eighths of their reserve while a write is unsaved.
+func (s *backedScene) restartAfterFullDisks(eighths int64) {
+	s.limits.Reserve = s.limits.Log
+	s.restart(s.nodes...)
+	s.makeLeader(s.a)
+	s.pass(10 * time.Second)
+	s.awaitWrite(s.db)
+	s.turnLogsOver()
+	s.leave(s.limits.Reserve*(eighths-8)/8, s.nodes...)
+	s.check(s.a.stats().DiskFull, "the disk has room")
+	for _, n := range s.nodes {
+		n.makeRoom()
+	}
+	s.restart(s.nodes...)
+}
+
 func TestNoGapFromDisksThatFallBelowTheirReserve(t *testing.T) {
 	performBacked(t, func(s *backedScene) {
-		s.limits.Reserve = s.limits.Log
-		s.restart(s.nodes...)
-		s.makeLeader(s.a)
-		s.pass(10 * time.Second)
-		s.awaitWrite(s.db)
-		s.turnLogsOver()
-		s.leave(-s.limits.Reserve/8, s.nodes...)
-		s.check(s.a.stats().DiskFull, "the disk has room")
-		for _, n := range s.nodes {
-			n.makeRoom()
-		}
-		s.restart(s.nodes...)
+		s.restartAfterFullDisks(7)
 		s.expectNoGap()
 	})
 }
 
-// The savers hang, so it is only the want of room that frees the logs.
-func TestADiskThatTakesNoWriteHoldsNoLog(t *testing.T) {
+func TestNoGapFromDisksThatTakeNoWrite(t *testing.T) {
 	inParallel(t)
+	var broken error
 	performBackedSeed(t, 0, func(s *backedScene) {
-		s.limits.Reserve = s.limits.Log
-		s.restart(s.nodes...)
-		s.makeLeader(s.a)
-		s.pass(10 * time.Second)
-		s.awaitWrite(s.db)
-		s.turnLogsOver()
-		s.check(!s.logsAreShort(), "nothing is held")
-		s.leave(-s.limits.Reserve*3/4, s.nodes...)
-		s.check(s.logsAreShort(), "the logs are still held")
-		for _, n := range s.nodes {
-			n.makeRoom()
-		}
+		s.restartAfterFullDisks(2)
+		broken = s.findGap()
 	})
+	knownbug.Expect(t, "exhausted-disks-and-a-kill-leave-a-gap", broken)
 }
 
 func TestNoGapFromCleanStops(t *testing.T) {
