@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Such a dump keeps the index's rowids and not the table's. Only indexes with `content=TABLE` were checked.
 
 **Fix.** If a trigger on such a table reads its row's rowid and mentions a virtual table, that must have just the table's rowids, or none. Otherwise the import and the pipe refuse, and name `--preserve-rowids`.
-The first fix knew only `new.rowid`. Its tester added `old.rowid`, `SELECT rowid` and `last_insert_rowid()`.
+The first fix knew only `new.rowid`. Its tester added `old.rowid`, `SELECT rowid` and `last_insert_rowid()`, and then found that a `SELECT` of another table's rowid must not count.
 
 **Test.** `dump.TestAnIndexThatATriggerFeedsIsRefusedIfItsRowsMayBeRenumbered`.
 

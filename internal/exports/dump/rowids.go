@@ -102,10 +102,10 @@ func rowIDFor(trigger, index object) string {
 	if !slices.Contains(tokens, sqltext.Upper(index.name)) {
 		return ""
 	}
-	for i := 2; i < len(tokens)-1; i++ {
+	for i := 2; i < len(tokens); i++ {
 		switch tokens[i] {
 		case "ROWID", "_ROWID_", "OID":
-			if of := tokens[i-2] + tokens[i-1]; of == "NEW." || of == "OLD." || tokens[i-1] == "SELECT" && tokens[i+1] == "," {
+			if of := tokens[i-2] + tokens[i-1]; of == "NEW." || of == "OLD." || selects(tokens, i, trigger.table) {
 				return tokens[i]
 			}
 		case "LAST_INSERT_ROWID":
@@ -115,6 +115,19 @@ func rowIDFor(trigger, index object) string {
 		}
 	}
 	return ""
+}
+
+// selects reports whether the token at i is the first column of a SELECT, and one of a table.
+func selects(tokens []string, i int, table string) bool {
+	from := slices.Index(tokens[i:], "FROM")
+	if from < 0 {
+		return false
+	}
+	source := tokens[i+from+1:] // the table, and perhaps AS and its alias
+	if source = source[:min(len(source), 3)]; len(source) == 0 || source[0] != sqltext.Upper(table) {
+		return false
+	}
+	return tokens[i-1] == "SELECT" || i > 2 && tokens[i-3] == "SELECT" && tokens[i-1] == "." && slices.Contains(source, tokens[i-2])
 }
 
 // hasRowIDsOf reports whether an index is known to have those of a table, or none. It reads the index's own tables,

@@ -29,21 +29,26 @@ func TestAnIndexThatATriggerFeedsIsRefusedIfItsRowsMayBeRenumbered(t *testing.T)
 		rows            = "INSERT INTO t VALUES (2, 'rent'), (3, 'salary');"
 		trigger         = `CREATE TRIGGER g AFTER INSERT ON t WHEN new.id = 2 BEGIN INSERT INTO "f" (rowid) VALUES (new . rowid); END;`
 	)
+	selecting := func(query string) string { return strings.Replace(trigger, "VALUES (new . rowid)", query, 1) }
 	for _, module := range []string{"fts5(a)", "fts5(a, content='')", "fts4(a)", "fts3(a)"} {
 		index := func(rowids string) string {
 			return "CREATE VIRTUAL TABLE f USING " + module + "; INSERT INTO f (a, rowid) SELECT 'x', value FROM json_each('" + rowids + "');"
 		}
 		for sql, refused := range map[string]bool{
-			keyed + rows + index("[2,3]") + trigger:                                                                              true,
-			keyed + rows + index("[2,3]") + strings.Replace(trigger, "new . rowid", "old.oid", 1):                                true,
-			keyed + rows + index("[2,3]") + strings.Replace(trigger, "new . rowid", "last_insert_rowid()", 1):                    true,
-			keyed + rows + index("[2,3]") + strings.Replace(trigger, ") VALUES (new . rowid)", ", a) SELECT rowid, a FROM t", 1): true,
-			keyed + rows + index("[2]") + trigger:                                                                                true,
-			keyed + rows + index("[1,2]") + trigger:                                                                              false,
-			keyed + rows + index("[]") + trigger:                                                                                 false,
-			numbered + rows + index("[2]") + trigger:                                                                             false,
-			keyed + rows + index("[2,3]") + strings.Replace(trigger, ". rowid", ".id", 1):                                        false,
-			keyed + index("[]") + strings.Replace(trigger, "= 2", "= '2'", 1) + rows:                                             false,
+			keyed + rows + index("[2,3]") + trigger:                                                           true,
+			keyed + rows + index("[2,3]") + strings.Replace(trigger, "new . rowid", "old.oid", 1):             true,
+			keyed + rows + index("[2,3]") + strings.Replace(trigger, "new . rowid", "last_insert_rowid()", 1): true,
+			keyed + rows + index("[2,3]") + selecting("SELECT rowid FROM t"):                                  true,
+			keyed + rows + index("[2,3]") + selecting("SELECT x.rowid FROM t AS x"):                           true,
+			keyed + rows + index("[2,3]") + selecting("SELECT rowid, a FROM parent"):                          false,
+			keyed + rows + index("[2,3]") + selecting("SELECT p.rowid FROM t JOIN parent p"):                  false,
+			keyed + rows + index("[3]") + trigger:                                                             true,
+			keyed + rows + index("[2]") + trigger:                                                             true,
+			keyed + rows + index("[1,2]") + trigger:                                                           false,
+			keyed + rows + index("[]") + trigger:                                                              false,
+			numbered + rows + index("[2]") + trigger:                                                          false,
+			keyed + rows + index("[2,3]") + strings.Replace(trigger, ". rowid", ".id", 1):                     false,
+			keyed + index("[]") + strings.Replace(trigger, "= 2", "= '2'", 1) + rows:                          false,
 		} {
 			path, d := filepath.Join(t.TempDir(), "db"), Recognize(strings.NewReader(sql))
 			if err := d.Load(t.Context(), path); err != nil {
