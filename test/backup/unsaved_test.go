@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -170,8 +171,17 @@ func TestAStopDuringAnOutageGivesUpNoDeadNodesSpool(t *testing.T) {
 	s.exec("acme", insert)
 	var db struct{ Leader string }
 	s.must(s.node().Admin(http.MethodGet, "/v1/databases/acme", nil, &db))
-	s.Node(db.Leader).Stop()
-	s.awaitOutput("--discard-unsaved", "backup stop")
+	s.want(1, "--discard-unsaved", "backup stop") // after which only the leader's spool has anything
+	s.Node(db.Leader).Kill()
+	s.Eventually("it is refused", func() error {
+		code, out := s.try("backup stop")
+		if code == 0 {
+			t.Fatal(out)
+		} else if !strings.Contains(out, "--discard-unsaved") {
+			return errors.New(out)
+		}
+		return nil
+	})
 }
 
 func TestAStopWithAFullBucketGivesUpNoDeadNodesSpool(t *testing.T) {
