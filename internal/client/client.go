@@ -68,6 +68,9 @@ func New(address string, o Options) (*Client, error) {
 	}
 	conns := http.DefaultTransport.(*http.Transport).Clone()
 	conns.TLSClientConfig = o.TLS
+	// In HTTP/2 Go repeats a request unasked if a proxy says that it was not processed, as HAProxy does when a node dies.
+	conns.Protocols = new(http.Protocols)
+	conns.Protocols.SetHTTP1(true)
 	conns.MaxIdleConnsPerHost = conns.MaxIdleConns
 	return &Client{secret: o.Secret, node: transport{
 		base: strings.TrimRight(address, "/"), token: o.Token,
