@@ -104,8 +104,12 @@ func putPack(ctx context.Context, a *Archive, key string, sections []section, se
 
 // PutLog saves a run by itself. It starts at from, whose Content its own From need not tell.
 func (a *Archive) PutLog(ctx context.Context, from Point, r *commit.Run) (Object, error) {
+	return a.putRun(ctx, a.nameDigest(r.Name), from, r)
+}
+
+func (a *Archive) putRun(ctx context.Context, name digest, from Point, r *commit.Run) (Object, error) {
 	s := a.sectionOf(r)
-	s.From = from
+	s.Name, s.From = name, from
 	return a.putLog(ctx, []section{s}, func(int) (io.Reader, error) {
 		return a.key.seal(s.label(), r.Reader(), r.Size), nil
 	})

@@ -128,23 +128,34 @@ func (r *Reserve) Forget(saved func(group, index uint64) bool) {
 	}
 }
 
-// Read returns some changes of a database that follow the head of its chain. As in a run from the log, From has the
+// Reserved is a run from a [Reserve]. It has no Name, which a node forgets with its replica, but the digest of that.
+type Reserved struct {
+	*commit.Run
+	name digest
+}
+
+// PutReserved is [Archive.PutLog] for such a run.
+func (a *Archive) PutReserved(ctx context.Context, from Point, r Reserved) (Object, error) {
+	return a.putRun(ctx, r.name, from, r.Run)
+}
+
+// Read returns some changes of a group that follow the head of its chain. As in a run from the log, From has the
 // File and Term of that entry if they are known.
-func (r *Reserve) Read(ctx context.Context, db Database, head Point) (*commit.Run, error) {
+func (r *Reserve) Read(ctx context.Context, group uint64, head Point) (Reserved, error) {
 	r.mu.Lock()
-	logs := sectionsOf(r.packs, db.Group)
+	logs := sectionsOf(r.packs, group)
 	r.mu.Unlock()
 	err := errors.New("the reserve has no such changes")
 	for _, o := range logs {
 		if o.From.Index != head.Index && !o.Continues(head) {
 			continue
 		}
-		run := commit.NewRun(db.Group, db.Name, commit.Position{Index: head.Index})
+		run := commit.NewRun(group, "", commit.Position{Index: head.Index})
 		if err = r.local.readLog(ctx, o, 0, func(encoded io.Reader) error { return addLater(run, encoded) }); err == nil {
-			return run, nil
+			return Reserved{run, o.section.Name}, nil
 		}
 	}
-	return nil, err
+	return Reserved{}, err
 }
 
 // addLater adds to an empty run those changes of another that follow its start.

@@ -248,6 +248,8 @@ func (v *simSaver) MendElsewhere(ctx context.Context, group uint64, head backup.
 	return nil
 }
 
+func (v *simSaver) MendFromFormer(context.Context, uint64, backup.Point) *backup.Object { return nil }
+
 func (v *simSaver) Confirm(ctx context.Context, group uint64) error {
 	return v.ask(ctx, func(e *multiraft.Engine, done func(error)) {
 		e.Confirm(group, func(_ multiraft.Config, err error) { done(err) })

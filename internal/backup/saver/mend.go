@@ -20,11 +20,18 @@ const (
 	handoverTime = 3 * packEvery
 )
 
-// mend has what a chain lacks sent from any replica's log, or else orders a base.
+// mend has what a chain lacks sent from any node that has it, or else orders a base.
 func (s *Saver) mend(ctx context.Context, d *database, was database) error {
 	o, err := s.mendFromAny(ctx, was.Group, was.head)
 	if err != nil {
 		return err
+	}
+	s.mu.Lock()
+	early := min(time.Since(d.since), time.Since(s.awayAt)) < handoverTime
+	s.mu.Unlock()
+	last := !early && time.Since(was.plan.doneAt) < 2*packEvery // it has just looked for other nodes' packs
+	if o == nil && last {
+		o = s.o.Source.MendFromFormer(ctx, was.Group, was.head)
 	}
 	s.update(func() {
 		if o != nil {
@@ -32,9 +39,9 @@ func (s *Saver) mend(ctx context.Context, d *database, was database) error {
 			return
 		}
 		d.wantPlan()
-		if d.plan.lastResort = true; min(time.Since(d.since), time.Since(s.awayAt)) < handoverTime {
+		if d.plan.lastResort = true; early || time.Since(s.awayAt) < handoverTime {
 			d.resumeAt = time.Now().Add(retryAfter)
-		} else if time.Since(was.plan.doneAt) < 2*packEvery { // it has just looked for other nodes' packs
+		} else if last {
 			d.base = brokenOff
 		}
 	})
@@ -80,6 +87,9 @@ func (s *Saver) saveChanges(ctx context.Context, d *database) error {
 	}
 	for from := head(); !from.Reaches(to); from = head() {
 		o, err := s.mendFromAny(ctx, d.Group, from)
+		if err == nil && o == nil {
+			o = s.o.Source.MendFromFormer(ctx, d.Group, from)
+		}
 		if err != nil || o == nil || !o.Continues(from) {
 			return err
 		}
@@ -89,7 +99,7 @@ func (s *Saver) saveChanges(ctx context.Context, d *database) error {
 }
 
 // MendFrom uploads some changes that continue a chain from the node's replica of a group, which need not
-// lead. It returns nil if neither the log nor the reserve has any.
+// lead, or from the reserve, which outlasts the replica. It returns nil if neither has any.
 func (s *Saver) MendFrom(ctx context.Context, group uint64, head backup.Point) (*backup.Object, error) {
 	s.mu.Lock()
 	may := s.mayWrite()
@@ -102,8 +112,11 @@ func (s *Saver) MendFrom(ctx context.Context, group uint64, head backup.Point) (
 	}
 	run, done, err := s.readChanges(ctx, group, head.Index, joins)
 	defer done()
-	if err == nil && !joins(run) {
-		run, err = s.reserve.Read(ctx, backup.Database{Name: run.Name, Group: group}, head)
+	put := func() (backup.Object, error) { return s.archive.PutLog(ctx, head, run) }
+	if err != nil || !joins(run) {
+		var kept backup.Reserved
+		kept, err = s.reserve.Read(ctx, group, head)
+		run, put = kept.Run, func() (backup.Object, error) { return s.archive.PutReserved(ctx, head, kept) }
 	}
 	if err == nil && s.contradicts(run.From, head) {
 		return nil, s.declareConflict(fmt.Errorf("it has another state of group %016x at index %d than this cluster "+
@@ -112,7 +125,7 @@ func (s *Saver) MendFrom(ctx context.Context, group uint64, head backup.Point) (
 	if err != nil || run.Size == 0 || !joins(run) {
 		return nil, nil
 	}
-	o, err := s.archive.PutLog(ctx, head, run)
+	o, err := put()
 	return &o, err
 }
 

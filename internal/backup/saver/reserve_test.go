@@ -37,6 +37,38 @@ func TestFollowersKeepWhatALeaderThatDiesDuringAnOutageHasNotSaved(t *testing.T)
 	}
 }
 
+func TestANodeThatADatabaseHasLeftMendsItsChain(t *testing.T) {
+	for name, baseDue := range map[string]bool{"as a last resort": false, "before a base": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 0, 3, 1)
+				g, end := w.groups[0], w.outage()
+				w.write(g, 100)
+				w.crash(0)
+				time.Sleep(4 * packEvery)
+				w.freeLog(g)
+				w.mu.Lock()
+				w.nodes[1].left = true
+				w.mu.Unlock()
+				w.elect(g, 0)
+				w.crash(2) // so that only the node that it has left has a reserve
+				w.write(g, 100)
+				time.Sleep(2 * packEvery)
+				if end(); baseDue {
+					leader := w.nodes[0].Saver
+					d, was := leader.sight(g.Group)
+					for ; was.base != soundBase; d, was = leader.sight(g.Group) {
+						time.Sleep(10 * time.Millisecond)
+					}
+					must(t, leader.saveBase(t.Context(), d, was))
+				}
+				time.Sleep(2 * watchEvery)
+				w.wantWhole()
+			})
+		})
+	}
+}
+
 func TestFollowersKeepWhatALeaderThatAloneLacksTheStoreHasNotSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, route := newWorld(t, 0, 2, 1), t.TempDir()+"/route"

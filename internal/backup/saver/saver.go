@@ -84,6 +84,8 @@ type Source interface {
 	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
 	// MendElsewhere calls [Saver.MendFrom] at the nodes of a group's other replicas, until one has a log.
 	MendElsewhere(ctx context.Context, group uint64, head backup.Point) *backup.Object
+	// MendFromFormer is that at all other nodes, since one that the group has left may have a reserve. It is a last resort.
+	MendFromFormer(ctx context.Context, group uint64, head backup.Point) *backup.Object
 	// Confirm returns nil once the node has shown that it leads a group, and has all that was committed.
 	Confirm(ctx context.Context, group uint64) error
 	// Document returns a *backup.Settings or a *backup.List, no older than the last call to Replicas.

@@ -72,6 +72,7 @@ type node struct {
 	buffer    *commit.Buffer
 	spool     string
 	dead      bool
+	left      bool // every group has moved away
 	retention commit.Retention
 	// believes, unless it is nil, is what it takes its replicas to be.
 	believes []Replica
@@ -281,7 +282,7 @@ func (n *nodeSource) leads(g *group) bool { return g.leader == n.number && !n.de
 
 func (n *nodeSource) Replicas() (replicas []Replica) {
 	defer n.lock()()
-	if n.believes != nil {
+	if n.believes != nil || n.left {
 		return n.believes
 	}
 	for _, g := range n.groups {
@@ -339,7 +340,7 @@ func (n *nodeSource) Pin(_ context.Context, id uint64) (Snapshot, commit.Positio
 func (n *nodeSource) ReadChanges(_ context.Context, id, after uint64, _ int) (*commit.Run, error) {
 	defer n.lock()()
 	g := n.groups[id-1]
-	if n.dead || n.stuck {
+	if n.dead || n.stuck || n.left {
 		return nil, errNotLeader
 	}
 	run := commit.NewRun(id, g.Name, commit.Position{Index: after, Term: g.elections[after]})
@@ -360,9 +361,24 @@ func (n *nodeSource) ReadChanges(_ context.Context, id, after uint64, _ int) (*c
 func (n *nodeSource) MendElsewhere(ctx context.Context, id uint64, head backup.Point) *backup.Object {
 	unlock := n.lock()
 	other := n.nodes[(n.number+1)%len(n.nodes)]
-	unlock()
+	left := other.left
+	if unlock(); left {
+		return nil
+	}
 	if o, err := other.MendFrom(ctx, id, head); err == nil {
 		return o
+	}
+	return nil
+}
+
+func (n *nodeSource) MendFromFormer(ctx context.Context, id uint64, head backup.Point) *backup.Object {
+	unlock := n.lock()
+	former := slices.DeleteFunc(slices.Clone(n.nodes), func(other *node) bool { return other == nil || !other.left })
+	unlock()
+	for _, other := range former {
+		if o, err := other.MendFrom(ctx, id, head); o != nil && err == nil {
+			return o
+		}
 	}
 	return nil
 }

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
@@ -15,6 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/format"
@@ -136,13 +139,35 @@ func (s *source) MendElsewhere(ctx context.Context, group uint64, head backup.Po
 		if node == s.Self.Name || s.Down(node) {
 			continue
 		}
-		asking, cancel := context.WithTimeout(ctx, env.Patience)
-		o, err := callMend.Call(asking, s.Peers, node, hole{s.archive, group, head})
-		if cancel(); err == nil && o != nil {
+		if o := s.mendAt(ctx, node, group, head); o != nil {
 			return o
 		}
 	}
 	return nil
+}
+
+func (s *source) MendFromFormer(ctx context.Context, group uint64, head backup.Point) *backup.Object {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	status, _ := s.Host.Status(group)
+	others := slices.DeleteFunc(s.upNodes(), func(node string) bool { return slices.Contains(status.Config.Nodes(), node) })
+	var first atomic.Pointer[backup.Object]
+	work.Each(others, nodesAtOnce, func(_ int, node string) {
+		if o := s.mendAt(ctx, node, group, head); o != nil && first.CompareAndSwap(nil, o) {
+			cancel()
+		}
+	})
+	return first.Load()
+}
+
+func (s *source) mendAt(ctx context.Context, node string, group uint64, head backup.Point) *backup.Object {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	o, err := callMend.Call(ctx, s.Peers, node, hole{s.archive, group, head})
+	if err != nil {
+		return nil
+	}
+	return o
 }
 
 func (b peer) mendHere(ctx context.Context, h hole) (*backup.Object, error) {
