@@ -6,6 +6,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/replica/catchup"
+	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 const (
@@ -106,7 +107,7 @@ func (t *Proposer) logsFull() bool {
 // takes those for as long as its log is safe, since they are how a tenant makes room.
 func (t *Proposer) AdmitInPlace() error {
 	err := t.Admit(true)
-	if n := t.group.n; err == ErrDiskFull && !n.space.Exhausted() {
+	if n := t.group.n; err == ErrDiskFull && n.space.Level() != space.Exhausted {
 		if t.logsFull() {
 			return ErrOverloaded
 		}

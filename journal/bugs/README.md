@@ -14,8 +14,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [An archive that is deleted from a directory passes for an unmounted one](deleted-directory-archive-is-never-forgotten.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
-- [A kill just after the disks have ceased to take writes can leave a gap in the backup](exhausted-disks-and-a-kill-leave-a-gap.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
+- [On disks below their reserve, one kill leaves a gap in the backup](full-disks-and-a-kill-leave-a-gap.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
 - [Go repeats a write if a proxy wrongly says that it was not processed](go-repeats-what-a-proxy-calls-unprocessed.md)
@@ -102,7 +102,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The file of a creation that failed stayed set aside](first-file-of-a-failed-creation-stays-set-aside.md)
 - [One emptied or restored disk had a cut-off pair take a revoked token](forgetful-disk-puts-a-pair-in-touch.md)
 - [Beside an FTS4 index, a posting's lines were stored under entry 0](fts4-zeroes-last-insert-rowid.md)
-- [On disks just below their reserve, one kill left a gap in the backup](full-disks-and-a-kill-leave-a-gap.md)
 - [After a node's death, a sound Go program's statement got SQLITE_MISUSE](go-pool-gets-misuse-after-a-restart.md)
 - [The Go driver's WebSocket doubled and lost writes](go-socket-repeats-a-write-that-a-paused-node-holds.md)
 - [Behind `deploy/haproxy.cfg` with TLS, a write in Go was applied twice when a node died](go-write-is-doubled-behind-http2-haproxy.md)

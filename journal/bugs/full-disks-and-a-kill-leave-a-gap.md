@@ -1,15 +1,16 @@
-# On disks just below their reserve, one kill left a gap in the backup
+# On disks below their reserve, one kill leaves a gap in the backup
 
-Status: fixed
+Status: open
 
 **Found by.** A tester who recorded histories.
 
-**How it showed.** Three disks had between half of their reserve and all of it free, where writes that grow no file are taken. The leader was killed, and the history lacked about five seconds, beside a sound bucket. The gap was listed.
+**How it shows.** Three disks have between half of their reserve and all of it free, where writes that grow no file are taken. The leader is killed, and the history lacks about five seconds, beside a sound bucket. The gap is listed, and the database lacks nothing.
 
-**Cause.** A log [holds what is unsaved](backup-gaps-beside-a-sound-bucket.md), but held nothing once its disk counted as full. Those writes were then only in the leader's memory until its next pack.
+**Cause.** A log [holds what is unsaved](backup-gaps-beside-a-sound-bucket.md), but holds nothing once its disk counts as full (`wal/retention.go`). Those writes are then only in the leader's memory until its next pack.
 
-**Fix.** It holds them for as long as the disk takes any tenant's write (`wal/retention.go`). [A disk that takes none still lets go](exhausted-disks-and-a-kill-leave-a-gap.md).
+**What was tried.** Holding for as long as the disk takes any write (dcb3fa9a). That left no gap in twelve kills with rows of 20 KB. But with rows of 300 KB and the default log, the held log took the rest of the room and did not give it back.
+A tester had every such write refused for 28 s and more, with no fault, and a kill still left a gap. It was taken back.
 
-**Test.** `sim.TestNoGapFromDisksThatFallBelowTheirReserve`.
+**Left to try.** Hold only within the files that the log has already, and have the saver upload at once on a full disk.
 
-**Cost.** A full disk gets its log's space back some seconds later, and may refuse writes in place meanwhile.
+**Test.** `sim.TestNoGapFromDisksThatFallBelowTheirReserve`, which is expected to fail.

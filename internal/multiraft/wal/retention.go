@@ -40,10 +40,10 @@ func (w *Writer) Retain(r commit.Retention) {
 }
 
 // toHold returns how large the log may grow for that consumer's sake. One that does not answer gets as much as
-// a follower that is away. A disk that still takes writes holds them too, though it is full.
+// a follower that is away.
 func (w *Writer) toHold() int64 {
 	switch {
-	case w.budget.retention != commit.UntilReleased || w.space.Exhausted():
+	case w.budget.retention != commit.UntilReleased || w.space.Full():
 		return 0
 	case w.waitedInVain():
 		return w.budget.share(keptForLag)

@@ -38,7 +38,6 @@ func (r *rig) Urgent() bool    { return false }
 func (r *rig) AfterSync()      {}
 func (r *rig) AnyAway() bool   { return r.away }
 func (r *rig) Full() bool      { return r.full }
-func (r *rig) Exhausted() bool { return r.full }
 
 func (r *rig) Release(_ *raft.RawNode, m *pb.Message) { r.released = append(r.released, m.GetIndex()) }
 
