@@ -26,7 +26,10 @@ func (c *catalog) checkDue(next script, ledger map[string]string, firstColumn fu
 		case i >= 0:
 		case next.is(ledger[name]):
 			return refusal(fmt.Sprintf("it has had the same SQL as %s; use --skip, or add a comment to the file if it is to run twice", name))
-		case version(name) != nil && Compare(name, next.name) >= 0 && !slices.Contains(c.withdrawn, name):
+		case slices.Contains(c.withdrawn, name):
+		case slices.ContainsFunc(c.history[place+1:], func(later record) bool { return later.is(ledger[name]) }):
+			return errOvertaken(name)
+		case version(name) != nil && Compare(name, next.name) >= 0:
 			ahead = append(ahead, name)
 		}
 	}
@@ -50,7 +53,7 @@ func (c *catalog) with(files []Migration) *catalog {
 	next := &catalog{history: slices.Clone(c.history), withdrawn: c.withdrawn}
 	for _, file := range files {
 		if next.index(file.Name) < 0 {
-			next.history = append(next.history, record{script: script{name: file.Name}})
+			next.history = append(next.history, record{script: script{name: file.Name, spellings: file.spellings()}})
 		}
 	}
 	return next

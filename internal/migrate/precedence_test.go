@@ -80,3 +80,12 @@ func TestAFolderMayRunTheSameSQLTwice(t *testing.T) {
 		t.Errorf("%+v", s)
 	}
 }
+
+func TestARenumberedFileCountsInItsNewPlace(t *testing.T) {
+	index, fee, cents := Migration{"2", table}, Migration{"3", noTable}, Migration{"4", insert}
+	c := new(catalog).with([]Migration{index, fee, cents})
+	err := c.checkDue(c.history[1].script, map[string]string{index.Name: index.checksum(), "2_cents": cents.checksum()}, nil)
+	if _, refused := err.(refusal); !refused {
+		t.Errorf("the file before it gets %v", err)
+	}
+}
