@@ -9,7 +9,10 @@ Status: open
 **Cause.** It subtracts indexes of the log, and a leader puts all the transactions of one turn into one entry.
 
 **Fix.** Only in part: the command now says that it counts batches, each of which may be many transactions. The answer's `commits` is still that number.
-A true count needs one more number in each entry, in the archive's runs and in its bases. SQLite's own change counter will not do, since under an exclusive lock it does not rise with each commit.
+A true count needs one more number in each entry, in the archive's runs and in its bases.
+
+**Failed attempt.** To subtract SQLite's own change counters. After 502 transactions a replica's counter was 1, since it does not rise under an exclusive lock. A build without that lock counted 502.
+But no state says whether every leader since has counted, and one of 0.1.0 does not. A restore in place also takes the counter back. So it could answer "no writes" where entries do not.
 
 **Test.** `TestADryRunCountsEveryTransaction` in `test/backup`, expected to fail.
 
