@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,8 +18,9 @@ const listSince = `SELECT name FROM libsql_flotilla_migrations WHERE ltrim(appli
 
 // checkDue refuses a migration of c that a ledger lacks, if it would run a second time or out of order.
 func (c *catalog) checkDue(next script, ledger map[string]string, firstColumn func(sql string) ([]string, error)) error {
-	var ahead []string // that the cluster does not know
-	place := c.index(next.name)
+	// Of the names that the cluster does not know, these have no lower number, and the SQL of a later migration.
+	var ahead, moved []string
+	place, renumbered := c.index(next.name), false
 	for _, name := range slices.Sorted(maps.Keys(ledger)) {
 		switch i := c.index(name); {
 		case i > place:
@@ -27,24 +29,36 @@ func (c *catalog) checkDue(next script, ledger map[string]string, firstColumn fu
 		case next.is(ledger[name]):
 			return refusal(fmt.Sprintf("it has had the same SQL as %s; use --skip, or add a comment to the file if it is to run twice", name))
 		case slices.Contains(c.withdrawn, name):
+		case c.history[0].is(ledger[name]):
+			renumbered = true
 		case slices.ContainsFunc(c.history[place+1:], func(later record) bool { return later.is(ledger[name]) }):
-			return errOvertaken(name)
+			moved = append(moved, name)
 		case version(name) != nil && Compare(name, next.name) >= 0:
 			ahead = append(ahead, name)
 		}
 	}
-	if len(ahead) == 0 || place < 1 {
+	if renumbered && len(moved) > 0 { // the first was skipped, and began no new history
+		return errOvertaken(moved[0])
+	} else if place < 1 {
 		return nil
 	}
-	current, err := firstColumn(fmt.Sprintf(listSince, strings.ReplaceAll(c.history[place-1].name, "'", "''")))
-	if i := slices.IndexFunc(ahead, func(name string) bool { return slices.Contains(current, name) }); i >= 0 {
-		return errOvertaken(ahead[i])
+	return cmp.Or(checkNoneSince(c.history[0], moved, firstColumn), checkNoneSince(c.history[place-1], ahead, firstColumn))
+}
+
+// checkNoneSince refuses if a database has had any of some names since a migration.
+func checkNoneSince(r record, names []string, firstColumn func(sql string) ([]string, error)) error {
+	if len(names) == 0 {
+		return nil
+	}
+	since, err := firstColumn(fmt.Sprintf(listSince, strings.ReplaceAll(r.name, "'", "''")))
+	if i := slices.IndexFunc(names, func(name string) bool { return slices.Contains(since, name) }); i >= 0 {
+		return errOvertaken(names[i])
 	}
 	return err
 }
 
 func errOvertaken(by string) error {
-	return refusal(fmt.Sprintf("it has had %s already, which does not come before it; give this file a higher number, or make its change by hand "+
+	return refusal(fmt.Sprintf("it has had the later %s already; give this file a higher number, or make its change by hand "+
 		"if it needs it, and then use --skip", by))
 }
 

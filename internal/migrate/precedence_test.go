@@ -21,8 +21,8 @@ func TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere(t *testing.T) {
 		refusal   string
 	}{
 		"it has an earlier one":           {had: []Migration{first, {"4", other}}},
-		"it has a later one":              {had: []Migration{first, {"10", other}}, refusal: "had 10 already"},
-		"it has another of that number":   {had: []Migration{first, {"5_other", other}}, refusal: "had 5_other already"},
+		"it has a later one":              {had: []Migration{first, {"10", other}}, refusal: "the later 10"},
+		"it has another of that number":   {had: []Migration{first, {"5_other", other}}, refusal: "the later 5_other"},
 		"the history has gone past it":    {had: []Migration{first, {"10", other}, second}},
 		"the later one was withdrawn":     {had: []Migration{first, {"10", other}}, withdrawn: true},
 		"the history was started afresh":  {had: []Migration{{"10", other}, first}},
@@ -82,10 +82,20 @@ func TestAFolderMayRunTheSameSQLTwice(t *testing.T) {
 }
 
 func TestARenumberedFileCountsInItsNewPlace(t *testing.T) {
-	index, fee, cents := Migration{"2", table}, Migration{"3", noTable}, Migration{"4", insert}
-	c := new(catalog).with([]Migration{index, fee, cents})
-	err := c.checkDue(c.history[1].script, map[string]string{index.Name: index.checksum(), "2_cents": cents.checksum()}, nil)
-	if _, refused := err.(refusal); !refused {
-		t.Errorf("the file before it gets %v", err)
+	first, fee, cents := Migration{"2", table}, Migration{"3", noTable}, Migration{"4", insert}
+	c := new(catalog).with([]Migration{first, fee, cents})
+	for what, x := range map[string]struct {
+		since   []string // the first
+		alsoHad string
+		refused bool
+	}{
+		"it came after the first":       {since: []string{"2_cents"}, refused: true},
+		"the first was renumbered too":  {alsoHad: first.checksum(), refused: true},
+		"the first began a new history": {},
+	} {
+		ledger := map[string]string{first.Name: first.checksum(), "1": x.alsoHad, "2_cents": cents.checksum()}
+		if err := c.checkDue(c.history[1].script, ledger, func(string) ([]string, error) { return x.since, nil }); (err != nil) != x.refused {
+			t.Errorf("%s: the file before it gets %v", what, err)
+		}
 	}
 }

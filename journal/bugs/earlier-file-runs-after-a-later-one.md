@@ -12,7 +12,7 @@ Status: fixed
 Withdrawn ones do not count. Neither do unknown ones that it had before the file's predecessor: after "Starting afresh", `100_schema` follows names of any number.
 
 **Failed attempt.** At first every unknown name since the cluster's first migration counted. The tester of the fix showed that one with a high number, once withdrawn or renamed, then blocked all later files
-in a restored cluster, and that another file of the same number still ran late.
+in a restored cluster, and that another file of the same number still ran late. The SQL of a later file then counted however old it was, which blocked a squashed folder that repeats an `ANALYZE`.
 
 **Test.** `migrate.TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere`, `TestARenumberedFileCountsInItsNewPlace`.
 
