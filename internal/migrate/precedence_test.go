@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere(t *testing.T) {
@@ -98,4 +100,14 @@ func TestARenumberedFileCountsInItsNewPlace(t *testing.T) {
 			t.Errorf("%s: the file before it gets %v", what, err)
 		}
 	}
+}
+
+func TestAFileThatWasRenamedAndEditedDoesNotRunAgain(t *testing.T) {
+	first, was, now := Migration{"1", table}, Migration{"2_cents", insert}, Migration{"3_cents", insert + " -- in cents"}
+	c := new(catalog).with([]Migration{first, now})
+	var runs error
+	if c.checkDue(c.history[1].script, map[string]string{first.Name: first.checksum(), was.Name: was.checksum()}, nil) == nil {
+		runs = errors.New("it is due")
+	}
+	knownbug.Expect(t, "renamed-and-edited-file-runs-again", runs)
 }

@@ -13,6 +13,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [An archive that is deleted from a directory passes for an unmounted one](deleted-directory-archive-is-never-forgotten.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
+- [A dump renumbers rows under an index that the application itself has fed](dump-renumbers-rows-that-an-application-refers-to.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
 - [On disks below their reserve, one kill leaves a gap in the backup](full-disks-and-a-kill-leave-a-gap.md)
@@ -33,6 +34,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After the loss of all nodes, a recovery lacks the last seconds](recovery-lacks-the-last-seconds.md)
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A removed machine keeps the secret](removed-machine-keeps-the-secret.md)
+- [A migration that was both renumbered and edited runs again on an import](renamed-and-edited-file-runs-again.md)
 - [A report beside a staged write can get `NOT_APPLIED` just after many other writes](report-after-many-writes-is-ended.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
 - [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)

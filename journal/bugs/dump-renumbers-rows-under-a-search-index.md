@@ -13,4 +13,4 @@ The first fix knew only `new.rowid`. Its tester added `old.rowid`, `SELECT rowid
 
 **Test.** `dump.TestAnIndexThatATriggerFeedsIsRefusedIfItsRowsMayBeRenumbered`.
 
-**Cost.** An index of only some rows is refused even if no rowid has changed, since the dump does not say. Nothing in a dump shows where an application itself has stored rowids.
+**Cost.** An index of only some rows is refused even if no rowid has changed, since the dump does not say. Nothing in a dump shows [where an application itself has stored rowids](dump-renumbers-rows-that-an-application-refers-to.md).

@@ -1,9 +1,12 @@
 package dump
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestOnlyAnIndexOverRenumberedRowsIsRefused(t *testing.T) {
@@ -61,4 +64,18 @@ func TestAnIndexThatATriggerFeedsIsRefusedIfItsRowsMayBeRenumbered(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestAnIndexThatItsApplicationFedIsRefusedIfItsRowsAreRenumbered(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "db")
+	d := Recognize(strings.NewReader(`CREATE TABLE t (id TEXT PRIMARY KEY, a); INSERT INTO t VALUES ('b', 'rent'), ('c', 'salary');
+		CREATE VIRTUAL TABLE f USING fts5(a, content=''); INSERT INTO f (a, rowid) VALUES ('rent', 2), ('salary', 3);`))
+	if err := d.Load(t.Context(), path); err != nil {
+		t.Fatal(err)
+	}
+	var taken error
+	if d.CheckRowIDs(t.Context(), path) == nil {
+		taken = errors.New("it is taken, though 'rent' now has rowid 1")
+	}
+	knownbug.Expect(t, "dump-renumbers-rows-that-an-application-refers-to", taken)
 }

@@ -1,0 +1,13 @@
+# A dump renumbers rows under an index that the application itself has fed
+
+Status: open
+
+**Found by.** The tester of [a fix](dump-renumbers-rows-under-a-search-index.md), which covers indexes that a trigger feeds.
+
+**How it shows.** The application stores a table's implicit rowids in a full-text index. After `.dump` and an import, a search finds other rows. Stock `sqlite3` loads it so too.
+
+**Cause.** A plain `.dump` leaves those rowids out.
+
+**Why nothing mends it.** The dump is byte for byte that of a database whose index has numbers of its own, or another table's, and which imports rightly. Only the application knows which it is.
+
+**Test.** `dump.TestAnIndexThatItsApplicationFedIsRefusedIfItsRowsAreRenumbered`, expected to fail.
