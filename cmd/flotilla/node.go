@@ -73,8 +73,7 @@ The replicas of a dead node are rebuilt elsewhere; 'flotilla status' shows that.
 
 It is refused unless every database on the node has a majority without it, and that
 majority has caught up and has a file that reads as sound. If the machines that some
-lack are gone for good, name them all with --lost, and start any other node that is down.
-If a node waits for one of those, that revokes the tokens of all databases.`,
+lack are gone for good, name them all with --lost, and start any other node that is down.`,
 		Example:           "  flotilla node remove n6\n  flotilla node remove n6 --lost n6,n7",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: r.complete(r.nodeNames),
