@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** It counted only the entries of the present group.
 
-**Fix.** It adds those of every life that the name has had since that state, from the archive.
+**Fix.** It adds those of every life that the name has had since that state, from the archive. The tester of that fix found that a rescue can keep writes which the archive never had, so a life whose end is not saved counts one batch more.
 
-**Test.** `TestADryRunCountsTheWritesBeforeAnUndelete` in `test/backup`.
+**Test.** `TestADryRunCountsTheWritesBeforeAnUndelete` in `test/backup`, and `restore.TestADryRunDoesNotTakeARescuedLifeForFullySaved`.
 
 **Cost.** Such a dry run lists the name's lives once more. It also counts writes that an undelete to an earlier state has dropped already.
+Across a rescue it never says "no writes", and the unsaved ones count as one batch: [the count can be too low](restore-dry-run-understates-the-loss.md).

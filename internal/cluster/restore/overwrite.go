@@ -205,14 +205,24 @@ func (o order) foresee(ctx context.Context, b *Backup, a *reader, asked backup.A
 			return done, unreadable(err)
 		}
 		for _, l := range lives[max(0, backup.IndexOf(lives, at.Bookmark.Group)):] {
-			if last := l.Newest(); l.Group != o.Group {
-				count(cmp.Or(last.Changed, last.Index))
+			if l.Group != o.Group {
+				count(lastChange(l, kept))
 			}
 		}
 		kept = 0
 	}
 	count(now.Head.Changed)
 	return done, nil
+}
+
+// lastChange returns the index of an earlier life's. If it may have had more than the archive knows, which a rescue
+// has kept, that is one beyond both those and the state that is asked for.
+func lastChange(l *backup.Life, asked uint64) uint64 {
+	last := cmp.Or(l.Newest().Changed, l.Newest().Index)
+	if l.Ending == backup.Rescued || !l.EndKnown() {
+		return max(last, asked) + 1
+	}
+	return last
 }
 
 // failure explains an error that has left the database as it was.
