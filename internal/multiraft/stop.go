@@ -21,6 +21,9 @@ const (
 	leavingPeerWait = 20 * time.Second
 	// flapWait is how long such a peer may be out of reach. Nodes that are short of CPU often are.
 	flapWait = 1500 * time.Millisecond
+	// reviewEvery is how often it then looks at its replicas while it waits only for their files to be read. Among
+	// many that takes longer than a tick, and would leave each tick time for one file.
+	reviewEvery = time.Second
 
 	// maxNamed bounds the warnings about single files.
 	maxNamed = 20
@@ -37,6 +40,8 @@ type stop struct {
 	// told says that the node has no more commits to tell of. That last changed at toldAt.
 	told   bool
 	toldAt time.Duration
+	// Until reviewAt it waits only for the files to be read.
+	reviewAt time.Duration
 	// behind counts the files that it has waited for in vain.
 	behind int
 	// restart says that it is to write no file: see restart.go.
@@ -159,6 +164,9 @@ func (s *stop) tick() {
 		s.since = s.n.loop.Now() // it hears nothing until its start is over, which is soon
 		return
 	}
+	if s.n.loop.Now() < s.reviewAt && s.n.files.Checking() {
+		return
+	}
 	var telling, peerLeaving bool
 	listening := s.n.dormancy.review(s.n.loop.Since(s.since) > commitWait/2)
 	for _, g := range s.n.all.Members() {
@@ -204,6 +212,9 @@ func (s *stop) tick() {
 	}
 	if !s.restart && s.n.identity.Admitted() && s.n.files.Checking() {
 		s.n.files.HurryChecks() // a file may have been put back while the node was down
+		if waited > commitWait {
+			s.reviewAt = s.n.loop.Now() + reviewEvery
+		}
 		return
 	}
 	s.drain()
