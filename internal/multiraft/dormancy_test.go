@@ -10,6 +10,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop/looptest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
@@ -160,6 +162,33 @@ func TestAStopLoadsOnlyTheDormantFilesThatAreInDoubt(t *testing.T) {
 		if err := b.Unfinished(); !errors.Is(err, want) || !removed && b.all.Len() > 0 {
 			t.Errorf("removed: %v; the stop has loaded %d, and ends with %v", removed, b.all.Len(), err)
 		}
+	}
+}
+
+// No job of b ends, so its stop waits for a file. Each look at the replicas shows by setting told anew.
+func TestAStopThatOnlyReadsFilesSeldomLooksAtItsReplicas(t *testing.T) {
+	c, _ := dormantAfter(t, wholePages)
+	b := c.nodes["b"]
+	tick := func() {
+		b.Advance(b.loop.Now()+loop.Tick, looptest.Epoch)
+		b.Round()
+	}
+	untilALook := func() (waited time.Duration) {
+		for b.stop.told = false; !b.stop.told && waited < time.Minute; waited += loop.Tick {
+			tick()
+		}
+		tick() // since a look that has news goes no further
+		return waited
+	}
+	b.Shutdown(func() {})
+	for range 2 * commitWait / loop.Tick {
+		tick()
+	}
+	if untilALook(); !b.files.Checking() {
+		t.Fatal("it waits for no file")
+	}
+	if waited := untilALook(); waited < 10*loop.Tick || waited > 2*time.Second {
+		t.Errorf("it looks again after %v", waited)
 	}
 }
 

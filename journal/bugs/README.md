@@ -259,6 +259,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After a failed large write, a database could pass its size limit](staged-pages-raise-the-size-limit.md)
 - [A large write ended snapshots before it had committed](staging-ends-reports.md)
 - [`backup start` at the URL that the status prints hid the backup from every recovery](start-at-the-printed-url-hides-the-archive.md)
+- [A stop that had many files to read took minutes, though they were tiny](stop-after-an-upgrade-takes-minutes.md)
 - [A stop exited 0 beside a file that it had found damaged](stop-exits-0-beside-a-file-it-found-damaged.md)
 - [A stop exited 0 beside an older `NAME.db` that was put back without its folder](stop-exits-0-beside-an-older-file-alone.md)
 - [Stopping the backup left a new database unsaved](stop-leaves-a-new-database-unsaved.md)
