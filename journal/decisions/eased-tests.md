@@ -54,6 +54,24 @@ Those that are not listed are as strict as before, or stricter.
 | 9630a785: the README lost its line on a panic in the scheduler or router | No fix. The exit became an exception to an invariant, which is a weaker promise, so the line is back. Every other line that went has a fix or an expected failure |
 | f24071ce: `status.TestAlertsFireInPrometheus` damages its file after the start | As strict about alerts: every check and wait is unchanged, and `db verify` must still fail and name n3. "Healthy" and no alerts are now checked beside a sound file, so it no longer shows that a start leaves a file unread, or that damage from while the node was down is found later |
 
+## Changes after a19715c7
+
+Those that are not listed are as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| aea13791: two tests of ended tokens became one table in `node` | Stricter. It fails if a late body is not judged again, or if leaders ignore the epoch or the floor. Its nodes share a process and its tokens are signed directly; the deleted test of real processes still passed. A row must end within the 30 s that a body may take: the longest took 14 s, with three runs under the race detector on one CPU |
+| 1d1d7aef: reports beside a staged write | Stricter: the half with the restart excuses nothing, and the write and the rows are checked. The other half excuses only `NOT_APPLIED`, for a report that began before the filling's checkpoint or after the commit |
+| b5378080: a silent store's short limit binds only the completion | As strict: the limit and the silence are unchanged, and it fails if the completion takes the ordinary client. The limit on the parts tested the machine |
+| 99b356f0: shared openings | No step or assertion changed |
+| 2513b77b, 3b788b4c: a stop beside a damaged file must end with an error | Outdated by [a fix](../bugs/stop-exits-0-beside-a-file-it-found-damaged.md), and stricter. The test of `host` and both former expected failures fail without their fixes |
+| bbebf669: a leader is killed, not stopped, before `backup stop` | The old test was wrong: it passed three times of three without its fix, and the new one failed each time. With the fix the old one still passes |
+| 9ed857dd: the migration after a rescued root has other SQL | Outdated by [a fix](../bugs/earlier-file-runs-after-a-later-one.md): the same SQL under a forgotten name now pauses, and another test requires that. As strict about ids: it fails without their floor |
+| 2a2ae862: no cascade may follow a script that had no use for its `OFF` | Outdated by [a fix](../bugs/idle-off-of-a-script-is-forgotten.md), which names that cost. Five scripts that need their `OFF` took its place among the sound uses, and the expected failure is narrower |
+| 2a2ae862: the cursor of many steps has another test | The old one counted no spooled rows, so it could not see the fix. The new one fails if small steps are not spooled, and passes with the old one's rows too |
+| 6ab95a5a: `migrate --resume` is checked with `--json` | Strict enough: the plain warning comes from the same function, and is checked for a release |
+| a82dc0f1: the test of disks below their reserve became an expected failure | Its fix was taken back, and [the bug](../bugs/full-disks-and-a-kill-leave-a-gap.md) is open in the README. No test was added for the refused writes that the fix had caused |
+
 ## Losses "by design"
 
 Of the 13 in 0.1.0, nine have expected failures for what is left of them. The Go socket and FTS4's row id are fixed. A rescue that cannot fence is refused without `--lost-are-off`.
