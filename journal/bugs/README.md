@@ -153,6 +153,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A quoted name that is no column was taken for a string](misspelled-quoted-column-is-a-string.md)
 - [A corrected `--applied-through` was ignored, and a migration ran again](mistaken-applied-through-runs-a-migration-again.md)
 - [A database that moved during an outage, after its leader's restart, got a gap in its history](move-during-an-outage-leaves-a-gap.md)
+- [Removing a drained node just after an outage took its reserve along](removal-of-a-drained-node-drops-its-reserve.md)
 - [A long read could end `defer_foreign_keys` before its transaction](moved-read-ends-a-deferral.md)
 - [The native client lost writes under default settings](native-stays-in-its-transaction-behind-a-proxy.md)
 - [Behind a proxy, a client was sent elsewhere with its token](nginx-host-header-sends-the-token-elsewhere.md)

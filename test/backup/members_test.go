@@ -38,3 +38,27 @@ func TestANodeIsReplacedDuringAnOutage(t *testing.T) {
 	s.awaitOutput("Removed", "node remove "+leader)
 	s.wantExport("acme", rows, "--at", at)
 }
+
+// Its reserve is the only second copy of what the leader has spooled.
+func TestAFollowerIsNotRemovedWithAReserveThatMayBeNeeded(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	s.create("acme")
+	s.start()
+	s.bucket.Set(storetest.Cut)
+	s.exec("acme", insert)
+	var follower string
+	s.Eventually("a node has a reserve", func() error {
+		for _, n := range s.Nodes {
+			if kept, _ := filepath.Glob(filepath.Join(n.Dir, "tmp", "spool", "*", "reserve-*")); len(kept) > 0 {
+				follower = n.Name
+				return nil
+			}
+		}
+		return os.ErrNotExist
+	})
+	s.want(1, "flotilla backup status", "node remove", follower)
+	s.bucket.Set(storetest.None)
+	s.awaitSaved()
+	s.awaitOutput("Removed", "node remove "+follower)
+}

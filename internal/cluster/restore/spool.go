@@ -59,17 +59,30 @@ func (b *Backup) Vacate(ctx context.Context, node string) error {
 	if to := b.View().Backup; to.Archive == "" || to.Conflict != "" {
 		return nil
 	}
+	if asked := time.Now(); emptySpool(ctx, b, node) != nil || !reserveIsSpare(ctx, b, node, asked) {
+		return fmt.Errorf("%w: %s is drained, but may hold changes that the backup's store has not taken; remove it "+
+			"when 'flotilla backup status' is ok, or stop it first to give those up", outcome.ErrRefused, node)
+	}
+	return nil
+}
+
+func emptySpool(ctx context.Context, b *Backup, node string) error {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	_, err := callVacate.Call(ctx, b.Peers, node, rpc.None{})
 	if errors.Is(err, rpc.ErrUnreachable) { // it may run release 0.1.0
 		_, err = callFlush.Call(ctx, b.Peers, node, flush{})
 	}
-	if err != nil {
-		return fmt.Errorf("%w: %s is drained, but may hold changes that the backup's store has not taken; remove it "+
-			"when 'flotilla backup status' is ok, or stop it first to give those up", outcome.ErrRefused, node)
-	}
-	return nil
+	return err
+}
+
+// reserveIsSpare reports whether a node has no reserve, or all that it had by a time is saved. A node cannot tell that
+// itself, since it asks no leader about the databases that have left it.
+func reserveIsSpare(ctx context.Context, b *Backup, node string, asked time.Time) bool {
+	ctx, cancel := context.WithTimeout(ctx, reportPatience+env.Patience)
+	defer cancel()
+	r, err := callReport.Call(ctx, b.Peers, node, inquiry{From: b.Self.Name, Version: b.View().Version})
+	return err == nil && !r.Reserved || catchesUp(ctx, b, asked)
 }
 
 // checkNothingWaits precedes the leaving of an archive, which deletes every node's spool. They cannot be sent later
