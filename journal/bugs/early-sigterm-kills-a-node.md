@@ -3,6 +3,7 @@
 Status: open
 
 **How it showed.** In recorded runs, SIGTERM as early as 1 ms after the start ended a node by the signal, with neither exit code 0 nor 75.
+SIGUSR1 has the same gap, but Go's runtime drops it until a handler is set. Sent 1 to 30 ms after the start, on two busy CPUs, it killed 5 nodes of 21, and the other 16 ran on.
 
 **Cause.** `main` sets its handlers only after Go's runtime has started and `tuneProcess` has executed the program again. The data directory is not open by then. Setting them sooner would narrow the gap, but not close it.
 
