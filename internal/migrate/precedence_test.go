@@ -111,3 +111,14 @@ func TestAFileThatWasRenamedAndEditedDoesNotRunAgain(t *testing.T) {
 	}
 	knownbug.Expect(t, "renamed-and-edited-file-runs-again", runs)
 }
+
+func TestARenumberedFileCountsThoughTheFirstIsNew(t *testing.T) {
+	first, fee, cents := Migration{"1_init", table + " -- reworded"}, Migration{"2_fee", noTable}, Migration{"3_cents", insert}
+	c := new(catalog).with([]Migration{first, fee, cents})
+	ledger := map[string]string{"1_tables": Migration{"1_tables", table}.checksum(), "2_cents": cents.checksum(), first.Name: first.checksum()}
+	var late error
+	if c.checkDue(c.history[1].script, ledger, func(string) ([]string, error) { return []string{first.Name}, nil }) == nil {
+		late = errors.New("the file before it is due")
+	}
+	knownbug.Expect(t, "new-first-file-lets-an-earlier-one-run-late", late)
+}

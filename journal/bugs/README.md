@@ -16,15 +16,17 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A dump renumbers rows under an index that the application itself has fed](dump-renumbers-rows-that-an-application-refers-to.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
-- [On disks below their reserve, one kill leaves a gap in the backup](full-disks-and-a-kill-leave-a-gap.md)
+- [On disks below their reserve, a kill or heavy writes leave gaps in the backup](full-disks-and-a-kill-leave-a-gap.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
 - [Go repeats a write if a proxy wrongly says that it was not processed](go-repeats-what-a-proxy-calls-unprocessed.md)
+- [A busy database's history lists, for a moment, a gap that is none](history-lists-a-gap-that-is-none.md)
 - [A key's result shows any writer rows that have since been deleted](keys-result-shows-deleted-rows.md)
 - [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
 - [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
 - [Disks that hover at their reserve can leave one node with most leaders, refusing most calls](nearly-full-disks-pile-leaders-on-one-node.md)
+- [If a folder's first file is new to an import, a file can run after a later, renumbered one](new-first-file-lets-an-earlier-one-run-late.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
 - [Stock SQLite finds rows missing from an older index on `jsonb_extract()` in a replica's file](older-index-on-edited-json-differs-for-stock-sqlite.md)
 - [Among three, a restart within 10 s of another machine's death waits for an operator](one-dead-machine-of-three-stops-a-restart.md)
@@ -45,6 +47,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
 - [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
+- [A stop leaves calls unanswered that take over 15 s](stop-cuts-calls-after-15-s.md)
 - [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
