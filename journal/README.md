@@ -1,6 +1,8 @@
 # Journal
 
 Why Flotilla is built as it is. An entry speaks of the code as it was then; [docs/](../docs) says what holds now.
+The testers, fixers and reviewers that entries name were language models, so their verdicts are model-labelled.
+
 These are the key decisions, each as its problem, its choice and its price. All entries are in [decisions/](decisions/README.md), [measurements/](measurements/README.md) and [bugs/](bugs/README.md).
 
 **[One log for all groups](decisions/shared-log.md).** Thousands of Raft groups cannot each sync a disk.

@@ -3,6 +3,7 @@
 Runs and checks, each with its commit and method. [docs/performance.md](../../docs/performance.md) has the figures that hold now.
 
 - [record-after-the-fixes.md](record-after-the-fixes.md): what clients sent and got through faults, after the last fix.
+- [first-cases-again.md](first-cases-again.md): which of the first reproductions still show their bugs.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): month end after the fixes, against 0.1.0.
 - [wide-overload.md](wide-overload.md): overload with all databases busy, on roomy disks and on those that fill.
 - [failures-at-month-end.md](failures-at-month-end.md): each fault against its bar, the cause of each spike, and a follower that is cheap to promote.

@@ -13,4 +13,19 @@ e1b777e9 and a later build ran alternately on one quiet machine of 32 AMD EPYC c
 | The whole run, with making and auditing 6,000 databases, s | 94, 92, 90 | 101, 100, 98 | 97, 91, 88 | 103, 97, 97 | 92, 88, 86 | 97, 92, 98 |
 
 Every audit passed. By the medians, 5771b8ad takes the same CPU for a write, and 15 ms more at p99, which is within the spread of e1b777e9's runs.
-The rest of the run takes 9 s longer, which was not traced. Reference nodes, the full size and faults were not measured.
+
+## After the last fix
+
+Three runs of each, and then four more because one of the three was bad:
+
+| | e1b777e9 | a3dc26c5 |
+|---|---|---|
+| CPU for a write, µs | 281, 263, 264; 272, 272, 267, 272 | 276, 270, 295; 264, 267, 283, 273 |
+| p50, ms | 21.1, 7.1, 7.1; 13.4, 9.7, 8.4, 10.8 | 12.7, 8.3, 38.7; 7.5, 7.7, 19.6, 10.4 |
+| p99, ms | 127, 36.4, 33.3; 89.1, 52.5, 37.4, 56.1 | 89.6, 57.1, **missed**; 48.9, 37.4, 82.9, 63.7 |
+| Log of the worst node, MB | 262, 276, 288; 272, 274, 275, 277 | 280, 275, 272; 289, 285, 288, 277 |
+| The whole run, s | 86, 89, 95; 92, 89, 87, 88 | 100, 92, 123; 89, 94, 106, 95 |
+
+Every audit passed. By the medians, a write takes 273 µs against 272, and p99 is 64 ms against 53.
+The run that missed the target acknowledged half of the warm-up's writes, and then refused 5,899, or 1.3%. Its CPUs waited 6.7 s for their host, where 1 s is usual. But another run held the target with 25 s of that, so the cause is not known.
+The whole run takes 6 s longer, which was not traced. Reference nodes, the full size and faults were not measured.

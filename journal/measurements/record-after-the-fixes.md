@@ -17,6 +17,9 @@ Outside rescues, no write was lost or doubled, no refused one applied, and no re
 | B19, D10 | Three of five were given up, with all of a database's replicas. Its backup lacked 8 writes of the last 1.6 s. Another such loss cost one, within the half second that the judge forgives | [Known](../bugs/rescue-revives-a-deleted-database.md) |
 | D101, D126 and others | Two of four were given up, and clients got 401 | The recorder kept tokens that the rescue said it had revoked. Corrected, and without its clients of names and restores, that seed passed |
 
+The same 16 runs with another seed, at 54202def, which lacks only the last fix, had three failures. One had [gaps on full disks](../bugs/full-disks-and-a-kill-leave-a-gap.md).
+One had no writes for 40 s among three nodes, where one was killed 5 s after another's restart, which fits the first row. In a cluster of mixed builds, a fork at a time that its history listed was refused (D137). The last two were not traced.
+
 ## Month end
 
     flotilla bench month-end --secure --backup --scale 0.03 --rate 2000 --transactions 20
