@@ -9,6 +9,7 @@ Status: fixed
 **Cause.** A removal waited for the node's spool, but not for its [reserve](../decisions/backup-reserve.md), which a leader asks for only 15 s after an outage.
 
 **Fix.** A running node that has a reserve is removed only once every database is saved up to the time of the request, as for `backup stop`. The node cannot tell by itself, since it asks no leader about databases that have left it.
+The node that takes the command makes the check, so one that still runs 0.1.0 skips it.
 
 **Test.** `backup.TestAFollowerIsNotRemovedWithAReserveThatMayBeNeeded`. Without the fix the removal exits 0 in 3 of 3 runs.
 
