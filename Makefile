@@ -1,17 +1,17 @@
 # `make test` is the whole check, and `make quick` the part that finds most in a few minutes. Both
 # install what they need. `make build` and `make demo` need only Go and a C compiler.
 
+# How many `go test` processes run at once, so that no test with a clock is starved. journal/decisions/ci.md has the
+# measurements behind these.
 CORES := $(shell nproc)
-# With cores to spare, the checks that start no cluster run side by side.
-SIDE_BY_SIDE ?= $(shell echo $$(( $(CORES) < 16 ? 1 : 5 )))
-# The tests of sim, database and saver run one after another, so several processes share them out.
-SIM_SHARDS  ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
-RACE_SHARDS ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
+for_each_eight_cores = $(shell echo $$(( ($(CORES) * $(1) + 7) / 8 )))
+# Each of these runs two goroutines at a time.
+PROCESSES ?= $(call for_each_eight_cores,6)
+# Each of these runs two clusters at a time. Those take about 3 GB of disk, as each node reserves the start of its log.
+# A node takes no replica unless 8 GB more are free, for the rest of that log and a margin.
+FREE_GB   = $(shell df -BG --output=avail "$${TMPDIR:-/tmp}" | tr -dc 0-9)
+CLUSTERS ?= $(shell printf '%s\n' $(call for_each_eight_cores,3) $$(( $(FREE_GB) < 11 ? 1 : ($(FREE_GB) - 8) / 3 )) | sort -n | head -1)
 
-# The tests under test/ start whole clusters, so they get about eight cores to a package.
-CLUSTERS ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
-# Each node reserves up to 320 MB for its log, so the disk bounds a package's tests at once.
-AT_ONCE  ?= $(shell echo $$(( $(CORES) < 4 ? $(CORES) : 4 )))
 SOAK     ?= 30m
 FUZZTIME ?= 30s
 
@@ -24,7 +24,7 @@ export GOFLAGS := $(shell go env GOFLAGS) -tags=$(TAGS)
 # Where scripts/install-deps.sh puts a newer Node.js if the system's is too old.
 export PATH := $(CURDIR)/bin/node/node_modules/.bin:$(PATH)
 
-.PHONY: build release demo quick test deps lint unit sim race race-database race-saver cluster soak fuzz clean
+.PHONY: build release demo quick test deps compile lint in-process unit sim race cluster soak fuzz clean
 
 build:
 	go build -trimpath -o "$(BINARY)" ./cmd/flotilla
@@ -39,62 +39,72 @@ DIST    = bin/release
 release:
 	go build -trimpath -tags $(TAGS),netgo,osusergo -ldflags '-linkmode=external -extldflags=-static' \
 		-o "$(DIST)/$(RELEASE)" ./cmd/flotilla
-	cd "$(DIST)" && sha256sum $(RELEASE) > $(RELEASE).sha256
+	clients=$$(for language in go js python; do scripts/pack-client.sh $$language "$(DIST)" || exit; done) && \
+		cd "$(DIST)" && sha256sum $(RELEASE) $$clients > $(RELEASE).sha256
 
 demo: build
 	"$(BINARY)" dev --demo
 
+# The folders of all Go modules, and of all their packages that have tests.
+folders    = $(patsubst %/,%,$(sort $(dir $(shell scripts/sources.sh '$(1)' | grep -v /testdata/))))
+MODULES    = $(call folders,go.mod)
+TESTED     = $(call folders,*_test.go)
+IN_PROCESS = $(filter-out test/% internal/sim,$(TESTED))
+in_modules = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
+
 SLOW = ^($(shell grep ^Test scripts/slow-tests.txt | paste -sd '|'))$$
 
 quick: deps
-	go vet ./...
-	@go test -skip '$(SLOW)' $$(go list ./... | grep -v -e /test/ -e /sim$$ -e /simulation$$)
-	@scripts/shard.sh $(CORES) ./internal/sim -skip '$(SLOW)' -takes 1 -seeds 100 -histories 5
-	go test ./test/layout
+	@$(call in_modules,go vet ./...)
+	@GOMAXPROCS=2 scripts/shard.sh $(PROCESSES) '-skip $(SLOW)' \
+		$(addprefix quick:,$(filter-out %/simulation,$(IN_PROCESS)) test/layout)
+	@GOMAXPROCS=2 scripts/shard.sh $(PROCESSES) '-skip $(SLOW) -takes 1 -seeds 100 -histories 5' quick:internal/sim:$(PROCESSES)
 
-test: deps
-	$(MAKE) -j $(SIDE_BY_SIDE) --output-sync=target lint unit sim race-database race-saver race
-	$(MAKE) cluster
+# Real nodes come last and alone, since beside the other tests they starve for seconds.
+test:
+	@rm -rf bin/reports
+	@$(MAKE) --no-print-directory -j 2 deps compile
+	@$(MAKE) --no-print-directory --keep-going -j 2 in-process lint; status=$$?; \
+		$(MAKE) --no-print-directory cluster || status=$$?; scripts/report.sh; exit $$status
 
 deps:
 	scripts/install-deps.sh
 
-lint:
-	@files=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \
-		test -z "$$files" || { echo "gofmt would change:"; echo "$$files"; exit 1; }
-	go mod tidy -diff
-	go vet ./...
-	go tool staticcheck ./...
-	go test -count 1 ./test/layout
-	@if curl -fsS -m 5 -o /dev/null https://vuln.go.dev/index/db.json 2>/dev/null; \
-		then go tool govulncheck ./...; \
-		else echo "govulncheck SKIPPED: its database cannot be reached"; fi
-
-unit:
-	go test -timeout 20m $$(go list ./... | grep -v -e /test/ -e /sim$$)
+# Otherwise each process would compile the same packages. The nodes are built with -trimpath.
+compile:
+	printf '%s\n' -race -trimpath -trimpath=false | xargs -P 3 -I {} go build {} ./...
 
 # It depends on no clock, so it yields to the tests that do.
-sim:
-	nice -n 19 scripts/shard.sh $(SIM_SHARDS) ./internal/sim -timeout 40m
+lint:
+	@GOMAXPROCS=4 nice -n 10 scripts/lint.sh $(MODULES)
 
+# Three lanes share one queue, with the longest first. A test that takes minutes is named, so that it waits for no other.
 # A simulation has one goroutine, and would take a quarter of an hour to show no race. That of
 # the control plane has many, but is too slow as well: give it -race by hand, with -run Faults.
-race:
-	go test -timeout 30m -race $$(go list ./cmd/... ./internal/... | grep -v -e /sim$$ -e /simulation$$ -e /database$$ -e /saver$$)
+LONG = internal/database:TestANewLeaderLoadsNothingOfABusyFirmsDay internal/backup/saver:TestRandomFaults \
+	internal/database:TestNoAcceptedSchemaKeepsADatabaseFromOpening
+QUEUE = $(addprefix sim:internal/sim:,TestPlantedBugsAreCaught:4 TestSeeds TestSeedsThatTrustDisks) \
+	$(addprefix race:,internal/database/keys/spent:TestABusyFirmsDay $(LONG) internal/database/keys/spent \
+		internal/database:6 internal/backup/saver:3 internal/pages:3 internal/migrate internal/raftlog:2 internal/sqlite:2) \
+	sim:internal/sim:14 \
+	$(addprefix unit:,$(LONG) internal/database:3 internal/backup/saver:2 internal/cluster/simulation:2 internal/pages internal/migrate) \
+	$(addprefix race:,internal/multiraft/steady internal/replica/files internal/cluster/topology internal/api) \
+	$(addprefix race:,$(filter-out %/simulation,$(IN_PROCESS))) $(addprefix unit:,$(IN_PROCESS))
 
-race-database:
-	scripts/shard.sh $(RACE_SHARDS) ./internal/database -timeout 30m -race
+in-process unit race sim:
+	@GOMAXPROCS=2 scripts/shard.sh $(PROCESSES) '-timeout 20m' $(filter $(if $(filter in-process,$@),%,$@:%),$(QUEUE))
 
-race-saver:
-	scripts/shard.sh $(RACE_SHARDS) ./internal/backup/saver -timeout 30m -race
-
-# Never cached: these depend on a binary and on packages that `go test` cannot see. The two longest start first.
+# Never cached: these depend on a binary and on packages that `go test` cannot see.
+# Those of elastic have the most nodes, so few of them run at once, and beside the ones with small logs.
 cluster:
-	go test -timeout 40m -count 1 -p $(CLUSTERS) -parallel $(AT_ONCE) ./test/independent ./test/faults ./test/...
+	@scripts/shard.sh $(CLUSTERS) '-timeout 40m -parallel 2 -count 1' $(addprefix cluster:, \
+		test/clients test/elastic:3 test/faults:TestForgetfulNodeDoesNotVote test/faults:TestRestoredImage test/upgrade:2 test/faults:8 \
+		test/independent:TestPromises test/independent:6 test/security:2 test/cli:3 test/large test/drivers \
+		test/backup:8 test/console test/bench test/status $(filter test/%,$(TESTED)))
 
 # Tests named *Soak* skip themselves unless FLOTILLA_SOAK says how long to run.
 soak: deps fuzz
-	FLOTILLA_SOAK=$(SOAK) go test -timeout 0 -count 1 -p 1 -run Soak ./...
+	$(call in_modules,FLOTILLA_SOAK=$(SOAK) go test -timeout 0 -count 1 -p 1 -run Soak ./...)
 
 fuzz:
 	scripts/fuzz.sh $(FUZZTIME)

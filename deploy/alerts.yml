@@ -82,6 +82,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Files on {{ $labels.instance }} failed their checksums"}
 
+      - alert: FlotillaFeedBehind
+        expr: flotilla_feed_lag_seconds > 60 or up{job="flotilla-feed"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The consumer of the change feed at {{ $labels.instance }} is behind, or down"}
+
       - alert: FlotillaNoRoomForRepair
         expr: min(flotilla_status_findings{kind="no_room_for_repair"}) > 0
         for: 15m

@@ -258,3 +258,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: flotilla, instance: n1}
             exp_annotations: {summary: "n1 keeps restarting"}
+
+  - name: one consumer of the feed falls behind, and another dies
+    interval: 1m
+    input_series:
+      - series: flotilla_feed_lag_seconds{job="flotilla-feed", instance="send"}
+        values: 0+50x10
+      - series: up{job="flotilla-feed", instance="mirror"}
+        values: 1 1 0x8
+    alert_rule_test:
+      - {alertname: FlotillaFeedBehind, eval_time: 6m}
+      - alertname: FlotillaFeedBehind
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: flotilla-feed, instance: send}
+            exp_annotations: {summary: "The consumer of the change feed at send is behind, or down"}
+          - exp_labels: {severity: warning, job: flotilla-feed, instance: mirror}
+            exp_annotations: {summary: "The consumer of the change feed at mirror is behind, or down"}

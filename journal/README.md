@@ -23,7 +23,7 @@ A database is a plain SQLite file only once that is folded back.
 
 **[Keepers](decisions/keepers.md).** Guessing from timing whether a disk was old served stale reads in 7 of 12 restores.
 A promise counts only once other disks have its position, and a start must hear from enough of them.
-Among three nodes, a restart just as another dies needs an operator.
+A restart just as another machine dies needs an operator among three nodes, and among more [if several restart](decisions/keepers-that-start-together.md).
 
 **[A rescue makes a new group](decisions/rescue.md).** Reviving an old group took it back in time, and left eight bugs open.
 The furthest copy founds a new group, and one compare-and-swap passes the name on.

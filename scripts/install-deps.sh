@@ -21,6 +21,9 @@ needs=(
 	prometheus:prometheus
 	promtool:prometheus
 	taskset:util-linux
+	jq:jq
+	shellcheck:shellcheck
+	pyflakes3:pyflakes3
 	node:nodejs
 	npm:npm
 )
@@ -30,6 +33,12 @@ for need in "${needs[@]}"; do
 	command -v "${need%:*}" >/dev/null || missing+=("${need#*:}")
 done
 
+# The Python client's tests use the system's Python, which sees Debian's packages.
+for module in pip setuptools wheel pytest sqlalchemy alembic django pandas; do
+	/usr/bin/python3 -c "import importlib.util as u; exit(not u.find_spec('$module'))" 2>/dev/null || missing+=("python3-$module")
+done
+
+[[ -e /usr/share/zoneinfo/Europe/Berlin ]] || missing+=(tzdata)
 [[ -e /etc/ssl/certs/ca-certificates.crt ]] || missing+=(ca-certificates)
 
 if ((${#missing[@]})); then
@@ -59,13 +68,15 @@ if [[ $(go version -m bin/versitygw 2>/dev/null) != *versitygw$'\t'$versitygw* ]
 	GOBIN=$PWD/bin GOFLAGS='' go install github.com/versity/versitygw/cmd/versitygw@$versitygw
 fi
 
+scripts/build-js-client.sh # before the packages that link to it
+
 find . -name node_modules -prune -o -name package-lock.json -print | while read -r lock; do
 	dir=$(dirname "$lock")
 	if [[ ! $dir/node_modules/.package-lock.json -nt $lock ]]; then
-		echo "Installing npm packages in $dir"
-		(cd "$dir" && npm ci --no-audit --no-fund </dev/null)
+		echo "Installing npm packages in $dir" >&2
+		echo "$dir"
 	fi
-done
+done | xargs -r -P 4 -I {} npm ci --prefix {} --no-audit --no-fund
 
 # test/cli compares `flotilla migrate` with it. The tags leave out the drivers of other databases.
 if [[ ! -x bin/goose ]]; then

@@ -139,7 +139,7 @@ func (m *monthEnd) flags(f *pflag.FlagSet) {
 	f.StringVar(&m.caFile, "ca-file", "", "certificate to trust for --urls")
 
 	f.StringVar(&m.driver.Routing, "route", driver.AnyNode,
-		"send a request to: any node, any in its database's cell, or the leader")
+		"send a request to: any node, any in its database's cell, the leader, or where the Go client does, with its retries")
 	f.IntVar(&m.driver.Connections, "connections", 3000, "most connections to one node")
 	f.DurationVar(&m.driver.Probe, "probe", driver.Probe, "how often to poll each node's /readyz")
 }

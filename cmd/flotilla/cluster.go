@@ -2,16 +2,20 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/client"
 )
 
 func newClusterCommand() *cobra.Command {
-	cmd := newGroupCommand("cluster", "Found the cluster, or raise its version",
+	cmd := newGroupCommand("cluster", "Found the cluster, raise its version, or stop it",
 		"  flotilla cluster init\n  flotilla cluster upgrade")
 	r := newRemote(cmd)
-	cmd.AddCommand(clusterInit(r), clusterUpgrade(r))
+	cmd.AddCommand(clusterInit(r), clusterUpgrade(r), clusterStop(r))
 	return cmd
 }
 
@@ -57,6 +61,39 @@ Every node must be running. It changes nothing, and exits 1, while only some hav
 				return r.report(u, "The cluster is at version %d, the newest that its nodes read.", u.Current)
 			}
 			return r.report(u, "Raised the cluster's version from %d to %d.", u.Previous, u.Current)
+		}),
+	}
+}
+
+func clusterStop(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:   "stop",
+		Short: "Stop all nodes at once, and say whether their files are whole",
+		Long: `Has every node stop as on SIGTERM, all at once, and waits for them. Each node needs its peers
+to show that its files have every write, so the last nodes of a stop in turn exit 75.
+
+It exits 0 if every node's databases are whole, plain SQLite files. Otherwise it says of each other
+node why not, and exits 3. Nothing is lost in either case. The nodes go on stopping if this command
+is interrupted. A supervisor that restarts a process whatever its exit code starts them again.`,
+		Example: "  flotilla cluster stop",
+		Args:    cobra.NoArgs,
+		RunE: r.run(func(ctx context.Context, _ []string) error {
+			outcomes, err := r.Stop(ctx)
+			if client.Uncertain(err) {
+				return fmt.Errorf("%w\nThe nodes may be stopping; those that exit 0 have whole files", err)
+			} else if err != nil {
+				return err
+			}
+			var lines []string
+			for _, o := range outcomes {
+				if o.Whole {
+					lines = append(lines, o.Node+" has stopped, and its files are whole.")
+				} else {
+					lines = append(lines, o.Node+": "+o.Why+".")
+					err = exitError{exitPartial, errors.New("some nodes' files are not known to be whole")}
+				}
+			}
+			return errors.Join(err, r.report(map[string]any{"nodes": outcomes}, "%s", strings.Join(lines, "\n")))
 		}),
 	}
 }

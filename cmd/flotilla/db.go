@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 )
@@ -19,7 +20,7 @@ func newDBCommand() *cobra.Command {
 	cmd.AddCommand(dbCreate(r), dbList(r), dbImport(r), dbRestore(r), dbUndelete(r), dbErase(r))
 	for _, sub := range []*cobra.Command{
 		dbDescribe(r), dbExport(r), dbVerify(r), dbDelete(r), dbRevoke(r), dbLimit(r), r.provingSecret(dbRescue(r)),
-		dbToken(r), dbFork(r), dbHistory(r), dbMove(r), dbUsage(r), dbSuspend(r), dbResume(r),
+		dbToken(r), dbFork(r), dbHistory(r), dbMove(r), dbUsage(r), dbSuspend(r), dbResume(r), dbLog(r), dbRevert(r),
 	} {
 		sub.ValidArgsFunction = r.complete(r.databaseNames)
 		cmd.AddCommand(sub)
@@ -39,7 +40,9 @@ func dbCreate(r *remote) *cobra.Command {
 		Example: "  flotilla db create acme",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
-			if err := r.Create(ctx, args[0]); err != nil {
+			if err := r.Create(ctx, args[0]); client.MigrationFailed(err) {
+				return exitError{exitPartial, err}
+			} else if err != nil {
 				return err
 			}
 			r.warnIfUnmigrated(ctx, args[0])

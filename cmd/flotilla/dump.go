@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -25,16 +27,38 @@ var (
 	beginsDump   = regexp.MustCompile(turnsKeysOff.String() + `|` + defersKeys.String() + `|^BEGIN TRANSACTION ;`)
 	withinDump   = regexp.MustCompile(beginsDump.String() + `|^(INSERT INTO|CREATE (TABLE|VIRTUAL|UNIQUE|INDEX|VIEW|TRIGGER)|` +
 		`ANALYZE|COMMIT|ROLLBACK( ;)?$|PRAGMA WRITABLE_SCHEMA =|DELETE FROM SQLITE_SEQUENCE)`)
+	// DB Browser for SQLite can put this ahead of each CREATE.
+	makesWay = regexp.MustCompile(`^DROP (TABLE|INDEX|VIEW|TRIGGER) IF EXISTS$`)
 )
 
 // errUncheckedEnd is for a dump like D1's, which has no transaction.
 var errUncheckedEnd = errors.New("it does not end in COMMIT, so nothing shows whether it was cut short; " +
 	"if you know that it was not, add --whole")
 
-// addWholeFlag adds the flag that overrides errUncheckedEnd. It has no gain to measure, and is off because half a dump
-// would pass for all. Give it once the file's size or last rows are checked. See journal/decisions/dumps.md.
-func addWholeFlag(cmd *cobra.Command, whole *bool) {
-	cmd.Flags().BoolVar(whole, "whole", false, "take a dump for whole although it does not end in COMMIT, as D1's does not")
+// dumpFlags take a dump that may not give the database that it was made from. They have no gain to measure, and are
+// off because only the user can tell. See journal/decisions/dumps.md.
+type dumpFlags struct {
+	whole     bool // half a dump would pass for all: give it once the file's size or last rows are checked
+	newRowIDs bool // a search could find the wrong rows: give it if no virtual table holds another table's rowids
+	keepBytes bool // text in another encoding could not be read: give it if the database really held those bytes
+}
+
+func (f *dumpFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.BoolVar(&f.whole, "whole", false, "take a dump for whole although it does not end in COMMIT, as D1's does not")
+	flags.BoolVar(&f.newRowIDs, "accept-new-rowids", false, "take a dump that lacks rowids, although it has a virtual table with rows")
+	flags.BoolVar(&f.keepBytes, "keep-bytes", false, "store a dump's text that is not UTF-8 as it is")
+}
+
+// toKeepBytes ends the refusal of a dump that is not UTF-8.
+const toKeepBytes = "add --keep-bytes, if the database really held those bytes"
+
+// check judges a dump that was loaded into a file.
+func (f dumpFlags) check(ctx context.Context, d *dump.Dump, path string) error {
+	if err := d.Encoding.Check(toKeepBytes); err != nil && !f.keepBytes {
+		return err
+	}
+	return d.CheckRowIDs(ctx, path, f.newRowIDs)
 }
 
 func (s scriptStep) outline() string { return strings.Join(sqlite.Outline(s.sql, 4), " ") }
@@ -55,9 +79,15 @@ func (s scriptStep) mayBeOfDump() bool {
 }
 
 func isDump(steps []scriptStep) bool {
-	if len(steps) < 2 || !beginsDump.MatchString(steps[0].outline()) ||
-		slices.ContainsFunc(steps, func(s scriptStep) bool { return !s.mayBeOfDump() }) {
+	if len(steps) < 2 || !beginsDump.MatchString(steps[0].outline()) {
 		return false
+	}
+	// Without a transaction, a script that drops is more likely a person's.
+	begins := startsWith(steps[0].sql, "BEGIN") || startsWith(steps[1].sql, "BEGIN")
+	for _, s := range steps {
+		if !s.mayBeOfDump() && !(begins && makesWay.MatchString(s.outline())) {
+			return false
+		}
 	}
 	// One that creates nothing is known by a start that a person would hardly type.
 	return defersKeys.MatchString(steps[0].outline()) || beginsDump.MatchString(steps[1].outline()) ||
@@ -93,25 +123,30 @@ func bodyOf(steps []scriptStep, whole bool) (body []scriptStep, _ error) {
 }
 
 // runPiped runs a script from standard input. One that looks like a dump is one transaction.
-func (s *shell) runPiped(ctx context.Context, script []byte, whole bool) error {
-	text := script
-	if dump.HasCRLF(script) {
-		text = bytes.ReplaceAll(script, []byte("\r\n"), []byte("\n"))
+func (s *shell) runPiped(ctx context.Context, script []byte, flags dumpFlags) error {
+	if err := refuseBinary(script); err != nil {
+		return err
 	}
-	steps, err := parseScript(text)
+	script, err := io.ReadAll(dump.Decode(bytes.NewReader(script)))
+	if err != nil {
+		return err
+	}
+	steps, stray, err := parsePiped(script, flags.keepBytes)
 	if err != nil {
 		return err
 	} else if !isDump(steps) {
 		return s.runSteps(ctx, steps)
 	}
-	body, err := bodyOf(steps, whole)
+	body, err := bodyOf(steps, flags.whole)
 	if err != nil {
 		return fmt.Errorf("nothing of the dump was loaded: %w", err)
 	}
 	keysOff := turnsKeysOff.MatchString(steps[0].outline())
-	obstacle, err := s.replay(ctx, script, keysOff)
+	obstacle, err := s.replay(ctx, script, keysOff, flags)
 	if obstacle == nil {
 		return err
+	} else if stray {
+		return fmt.Errorf("nothing of the dump was loaded: only 'flotilla db import --keep-bytes' can keep its bytes, since %w", obstacle)
 	}
 	err = s.inOneTransaction(ctx, keysOff, func() error { return s.runInBatches(ctx, body) })
 	if err != nil {
@@ -120,9 +155,39 @@ func (s *shell) runPiped(ctx context.Context, script []byte, whole bool) error {
 	return nil
 }
 
+// refuseBinary names the files that are taken for scripts by mistake.
+func refuseBinary(script []byte) error {
+	if bytes.HasPrefix(script, []byte(sqliteHeader)) {
+		return errors.New("the input is a SQLite file, and not SQL; see 'flotilla db import'")
+	}
+	return refusePacked("the input", bytes.NewReader(script))
+}
+
+// parsePiped reports stray for a dump with bytes that are not UTF-8. Its steps then lack those, and must not be run.
+func parsePiped(script []byte, keepBytes bool) (steps []scriptStep, stray bool, err error) {
+	if dump.HasCRLF(script) {
+		script = bytes.ReplaceAll(script, []byte("\r\n"), []byte("\n"))
+	}
+	if steps, err = parseScript(script); err == nil || utf8.Valid(script) {
+		return steps, false, err
+	}
+	if steps, err = parseScript(bytes.ToValidUTF8(script, []byte("?"))); err != nil {
+		return nil, false, err
+	}
+	keep := toKeepBytes
+	if !isDump(steps) {
+		keep = "write such text as CAST(x'...' AS TEXT)"
+	} else if keepBytes {
+		return steps, true, nil
+	}
+	var encoding dump.Encoding
+	encoding.See(script, 1)
+	return nil, false, fmt.Errorf("nothing was run: %w", encoding.Check(keep))
+}
+
 // replay takes a dump through a local file, which can run statements that a tenant may not. It returns an
 // obstacle, and has changed nothing, if that would not have the effect of the dump.
-func (s *shell) replay(ctx context.Context, script []byte, keysOff bool) (obstacle, _ error) {
+func (s *shell) replay(ctx context.Context, script []byte, keysOff bool, flags dumpFlags) (obstacle, _ error) {
 	d := dump.Recognize(bytes.NewReader(script))
 	if d == nil {
 		return errors.New("it begins with a long comment"), nil
@@ -136,7 +201,7 @@ func (s *shell) replay(ctx context.Context, script []byte, keysOff bool) (obstac
 	if err := d.Load(ctx, path); err != nil {
 		return fmt.Errorf("it does not load by itself (%w)", err), nil
 	}
-	if err := d.CheckTriggers(ctx, path); err != nil {
+	if err := flags.check(ctx, d, path); err != nil {
 		return nil, fmt.Errorf("nothing of the dump was loaded: %w", err)
 	}
 	replay, err := dump.OpenReplay(ctx, path)
@@ -144,7 +209,7 @@ func (s *shell) replay(ctx context.Context, script []byte, keysOff bool) (obstac
 		return err, nil
 	}
 	defer replay.Close()
-	if err := s.checkReplay(ctx, replay, keysOff); err != nil {
+	if err := s.checkReplay(ctx, d, replay, keysOff); err != nil {
 		return err, nil
 	}
 	err = s.inOneTransaction(ctx, true, func() error {
@@ -158,10 +223,10 @@ func (s *shell) replay(ctx context.Context, script []byte, keysOff bool) (obstac
 }
 
 // checkReplay returns why a replay would not have the effect of its dump.
-func (s *shell) checkReplay(ctx context.Context, replay *dump.Replay, keysOff bool) error {
+func (s *shell) checkReplay(ctx context.Context, d *dump.Dump, replay *dump.Replay, keysOff bool) error {
 	existing, err := s.stream.Execute(ctx, "SELECT name FROM sqlite_schema")
 	for _, row := range existing.Rows {
-		if name := row[0].Text(); replay.Creates(name) {
+		if name := row[0].Text(); replay.Creates(name) || d.Drops(name) {
 			return fmt.Errorf("%s exists", printable(name))
 		}
 	}

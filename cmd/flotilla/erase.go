@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 )
 
 func dbErase(r *remote) *cobra.Command {
@@ -17,7 +19,7 @@ func dbErase(r *remote) *cobra.Command {
 		Use:   "erase NAME",
 		Short: "Delete a database, and all its history in the backup",
 		Long: `Removes every database that has had the name from the archive, also if it was deleted before, and waits until
-nothing is left. Forks, exports, older archives and a bucket's old versions of objects are not covered.`,
+nothing is left there. It then lists what it has not erased, such as the nodes' logs, forks and older archives.`,
 		Example: "  flotilla db erase acme --yes",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
@@ -41,7 +43,9 @@ nothing is left. Forks, exports, older archives and a bucket's old versions of o
 			if err := poll(ctx, func() (bool, error) { return r.Erase(ctx, db) }); err != nil {
 				return err
 			}
-			return r.report(named{name}, "Erased %s.", name)
+			return r.report(map[string]any{"name": name, "not_erased": restore.NotErased},
+				"Erased %s from the cluster and its archive. Not erased, so its rows may remain in:\n  - %s",
+				name, strings.Join(restore.NotErased, "\n  - "))
 		}),
 	}
 	// As for `db delete`.

@@ -108,7 +108,7 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 	s, err := r.copyAll(ctx, "Exporting", names, parallel,
 		func(ctx context.Context, name string) (copySummary, error) {
 			db := cluster.Ref{Name: name, ID: ids[name]}
-			switch size, kept, err := set.Add(name, db.ID, r.snapshot(ctx, db)); {
+			switch size, kept, err := r.addTo(ctx, set, db); {
 			case client.NotFound(err):
 				return copySummary{Skipped: 1}, nil
 			case kept:
@@ -134,6 +134,16 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 	return errors.Join(r.report(s, "%s", text), err)
 }
 
+func (r *remote) addTo(ctx context.Context, set *exports.Set, db cluster.Ref) (size int64, kept bool, _ error) {
+	return set.Add(db.Name, db.ID, r.snapshot(ctx, db), func() (exports.Suspension, error) {
+		d, err := r.Describe(ctx, db.Name)
+		if err == nil && d.Leader == "" {
+			err = errors.New("it has no leader to say whether it is suspended")
+		}
+		return exports.Suspension{Suspended: d.Suspended, WritesOnly: d.WritesOnly}, err
+	})
+}
+
 func (r *remote) exportHolds(ctx context.Context, set *exports.Set, databases []cluster.DatabaseEntry) error {
 	l, err := r.MigrationListing(ctx)
 	if err != nil {
@@ -145,5 +155,5 @@ func (r *remote) exportHolds(ctx context.Context, set *exports.Set, databases []
 			pastUnknown = append(pastUnknown, d.Name)
 		}
 	}
-	return set.RecordHolds(l.Held, pastUnknown...)
+	return set.RecordHolds(l.Held, l.Withdrawn, pastUnknown...)
 }

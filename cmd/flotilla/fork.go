@@ -64,7 +64,7 @@ func dbUndelete(r *remote) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return r.report(restored, "Undeleted %s at %s. It needs new tokens.", c.Name, restored.Mark)
+			return r.report(restored, "Undeleted %s at %s. It needs new tokens.%s", c.Name, restored.Mark, noteLine(restored.Note))
 		}),
 	}
 	copyFlags(cmd, &c)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -28,9 +30,10 @@ type importer struct {
 	*remote
 	parallel                 int
 	skipExisting, incomplete bool
-	whole                    bool
+	dumps                    dumpFlags
 	appliedThrough           string
 
+	unmigrated atomic.Int64    // counts the imported databases that failed a migration
 	ran        tally           // of the migrations that the imported databases got
 	salvaged   *salvage.Report // nil unless a salvage wrote the files
 	knownPasts map[string]bool // by that
@@ -45,8 +48,8 @@ func dbImport(r *remote) *cobra.Command {
 needs room for the database in the temporary directory.
 
 Given a directory, it creates a database NAME from each NAME.db in it. Files from 'db export --all'
-are checked against their manifest. A database that was held from migrations when it was exported
-or salvaged is held again.
+are checked against their manifest. A database that was suspended, or held from migrations, is so
+again, and the migrations that were withdrawn stay so.
 
 A database gets the cluster's migrations that its file lacks. So a file from elsewhere, which has
 no record of them, needs --applied-through with the last that it has had, or none.
@@ -78,7 +81,7 @@ docs/operations.md shows how to put an export in place of a live database.`,
 	// for a whole one. Turn it on when no complete set is left. See journal/decisions/exports.md.
 	flags.BoolVar(&im.incomplete, "incomplete", false,
 		"import an export that was not finished, or a salvage that lacks databases or holds")
-	addWholeFlag(cmd, &im.whole)
+	im.dumps.addTo(cmd)
 	needValues(cmd, "applied-through")
 	return cmd
 }
@@ -114,24 +117,33 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 	if err != nil {
 		return err
 	}
-	im.warnIfUnmigrated(ctx, name)
+	unmigrated := im.checkMigrated(ctx, name)
 	switch {
 	case s.Present > 0:
-		return im.report(s, "%s already holds just what %s holds.", name, path)
+		return errors.Join(im.report(s, "%s already holds just what %s holds.", name, path), unmigrated)
 	case s.Skipped > 0:
 		return im.report(s, "Skipped %s, which exists.", name)
 	}
-	return im.report(importSummary{s, im.ran.counts()}, "Imported %s (%s). Its URL is %s%s", name,
-		formatBytes(s.Bytes), im.URL(name), im.ran.text())
+	return errors.Join(im.report(importSummary{s, im.ran.counts()}, "Imported %s (%s). Its URL is %s%s", name,
+		formatBytes(s.Bytes), im.URL(name), im.ran.text()), unmigrated)
+}
+
+// checkMigrated also counts the databases that an earlier run has imported, unless they are to be skipped.
+func (im *importer) checkMigrated(ctx context.Context, names ...string) error {
+	failed, listed := int(im.unmigrated.Load()), im.warnIfUnmigrated(ctx, names...)
+	if !im.skipExisting {
+		failed = max(failed, listed)
+	}
+	return someUnmigrated(failed, "import")
 }
 
 func (im *importer) load(ctx context.Context, d *dump.Dump, path string) error {
 	if err := d.Load(ctx, path); err != nil {
 		return err
-	} else if !d.EndsInCommit() && !im.whole {
+	} else if !d.EndsInCommit() && !im.dumps.whole {
 		return errUncheckedEnd
 	}
-	return d.CheckRowIDs(ctx, path)
+	return im.dumps.check(ctx, d, path)
 }
 
 type importSummary struct {
@@ -196,46 +208,23 @@ func (im *importer) create(ctx context.Context, name string, source *exports.Sou
 	}
 	ran, err := im.ImportWith(ctx, name, source, source.Size(), past)
 	im.ran.add(ran)
-	if client.Exists(err) {
+	switch {
+	case client.Exists(err):
 		return im.compare(ctx, name, source)
+	case client.MigrationFailed(err):
+		im.unmigrated.Add(1)
+	case err != nil:
+		return copySummary{}, err
 	}
-	return copySummary{Copied: 1, Bytes: source.Size()}, err
-}
-
-// restoreHold keeps from a database the migrations that were kept from it when it was exported.
-// One that exists is not the import's to change.
-func (im *importer) restoreHold(ctx context.Context, name string) error {
-	if _, err := im.Describe(ctx, name); !client.NotFound(err) {
-		return err
-	}
-	_, err := im.HoldMigrations(ctx, name)
-	return err
-}
-
-// restoreBareHolds restores those of the names that have no file among names, which are sorted.
-func (im *importer) restoreBareHolds(ctx context.Context, manifest *exports.Manifest, names []string) error {
-	var held []string
-	if manifest != nil {
-		held = manifest.Held
-	} else if im.salvaged != nil && im.salvaged.Holds != nil {
-		held = *im.salvaged.Holds
-	}
-	for _, name := range held {
-		if _, hasFile := slices.BinarySearch(names, name); hasFile {
-			continue
-		}
-		if err := im.restoreHold(ctx, name); err != nil {
-			return fmt.Errorf("nothing was imported, since the hold of %s comes first: %w", printable(name), err)
-		}
-	}
-	return nil
+	return copySummary{Copied: 1, Bytes: source.Size()}, im.restoreSuspension(ctx, name, source)
 }
 
 // compare settles the import of a database that exists, perhaps from an earlier run.
 func (im *importer) compare(ctx context.Context, name string, source *exports.Source,
 ) (copySummary, error) {
 	if im.skipExisting {
-		return copySummary{Skipped: 1}, nil
+		was, _ := source.Suspension(name)
+		return im.skip(ctx, name, was)
 	}
 	switch same, err := im.matches(ctx, name, source); {
 	case client.HasStatus(err, http.StatusForbidden):
@@ -247,7 +236,7 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 		return copySummary{}, errors.New("the database exists and differs from the file, and " +
 			"an import replaces none; to keep it as it is, add --skip-existing")
 	}
-	return copySummary{Present: 1}, nil
+	return copySummary{Present: 1}, im.restoreSuspension(ctx, name, source)
 }
 
 // matches allows for the record that --applied-through has added.
@@ -284,6 +273,9 @@ func (im *importer) importAll(ctx context.Context, dir string) error {
 	if err != nil && !client.HasStatus(err, http.StatusForbidden) { // the scope provision learns of each by its refusal
 		return err
 	}
+	if err := im.restoreWithdrawals(ctx, manifest); err != nil {
+		return err
+	}
 	if err := im.restoreBareHolds(ctx, manifest, names); err != nil {
 		return err
 	}
@@ -292,7 +284,7 @@ func (im *importer) importAll(ctx context.Context, dir string) error {
 			_, exists := slices.BinarySearch(existing, name)
 			switch {
 			case exists && im.skipExisting:
-				return copySummary{Skipped: 1}, nil
+				return im.skip(ctx, name, manifest.SuspensionOf(name))
 			case manifest != nil && !manifest.Lists(name):
 				return copySummary{}, fmt.Errorf("its file is not in %s", exports.ManifestName)
 			}
@@ -307,7 +299,7 @@ func (im *importer) importAll(ctx context.Context, dir string) error {
 			return im.create(ctx, name, source)
 		})
 	if !client.Unavailable(err) {
-		im.warnIfUnmigrated(ctx, names...)
+		err = cmp.Or(err, im.checkMigrated(ctx, names...))
 	}
 	text := fmt.Sprintf("Imported %s (%s).", plural(s.Copied, "database"), formatBytes(s.Bytes)) +
 		sentence(s.Present, "Found %s already imported") +

@@ -79,6 +79,7 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 		newQueryCommand(),
 		newMigrateCommand(),
 		newBackupCommand(),
+		newFeedCommand(),
 		newStatusCommand(),
 		newClusterCommand(),
 		newNodeCommand(),

@@ -27,6 +27,8 @@ on without it. Later failures are listed and do not stop the rest. With --only, 
 databases of that trial, and the job pauses after them in any case.
 
 A database that another tool has migrated is left alone until --applied-through says how far.
+One that has had a migration which the cluster does not know gets no further file, until that
+file is put back or --retire names it.
 
 The job runs in the cluster, so it outlives this command. Databases that are created or imported
 later are migrated as they arrive. Without DIR, the command lists the cluster's migrations.
@@ -43,7 +45,7 @@ const (
 type migrator struct {
 	*remote
 	dryRun, retry, resume, detach    bool
-	skip, only, amend                []string
+	skip, only, amend, retire        []string
 	withdraw, hold, release, applied string
 	appliedThrough                   string
 	stallTimeout                     time.Duration
@@ -94,10 +96,12 @@ func newMigrateCommand() *cobra.Command {
 		"that the databases with tables and no record of any have had")
 	flags.StringSliceVar(&m.amend, "amend", nil,
 		"let --applied-through correct an earlier one for these `databases`")
+	flags.StringSliceVar(&m.retire, "retire", nil,
+		"declare that these `migrations`, which databases have had elsewhere, are gone for good, then retry")
 	cmd.MarkFlagsMutuallyExclusive("amend", "dry-run")
 	cmd.MarkFlagsMutuallyExclusive("applied-through", "withdraw", "hold", "release", "applied")
 	cmd.MarkFlagsMutuallyExclusive("only", "resume", "withdraw", "hold", "release", "applied")
-	for _, other := range []string{"retry", "resume", "skip", "detach"} {
+	for _, other := range []string{"retry", "resume", "skip", "detach", "retire"} {
 		cmd.MarkFlagsMutuallyExclusive("dry-run", "withdraw", "hold", "release", "applied", other)
 	}
 	// An empty value, as from an unset variable, must not turn the command into a mere listing.
@@ -109,6 +113,9 @@ func newMigrateCommand() *cobra.Command {
 		}
 		if flags.Changed("only") && (len(m.only) == 0 || flags.NArg() == 0) {
 			return usageErrorf("--only takes the names of databases, and needs a directory")
+		}
+		if flags.Changed("retire") && len(m.retire) == 0 {
+			return usageErrorf("--retire takes the names of migrations")
 		}
 		if flags.Changed("amend") && !flags.Changed("applied-through") {
 			return usageErrorf("--amend needs --applied-through")
@@ -125,7 +132,9 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 		if folder, err = migrate.ReadDir(args[0]); err != nil {
 			return err
 		}
-		m.files = folder.Files
+		if m.files = folder.Files; folder.Note != "" {
+			fmt.Fprintf(m.errs, "Note: %s.\n", printable(folder.Note))
+		}
 	}
 	switch {
 	case m.withdraw != "":
@@ -146,7 +155,7 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	m.retry = m.retry || m.appliedThrough != "" // those that were left alone
+	m.retry = m.retry || m.appliedThrough != "" || m.retire != nil // those that waited for it
 	if len(m.files) == 0 && !m.retry && !m.resume && len(m.skip) == 0 {
 		return m.reportAll(ctx, l)
 	}
@@ -156,6 +165,9 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	}
 	if m.dryRun {
 		return m.rehearse(ctx, l.Held)
+	}
+	if err := m.checkOwnTables(ctx, plan); err != nil {
+		return err
 	}
 	if m.only != nil { // those that are waiting get the further databases too
 		plan = append(l.Unreleased(m.files), plan...)
@@ -246,8 +258,11 @@ func (m *migrator) runApplied(ctx context.Context) error {
 	return m.report(map[string]any{"applied": names}, "%s", strings.Join(names, "\n"))
 }
 
-// start submits the plan, and carries out --applied-through, --skip, --resume and --retry.
+// start submits the plan, and carries out --retire, --applied-through, --skip, --resume and --retry.
 func (m *migrator) start(ctx context.Context, l migrate.Listing, plan []migrate.Submission) error {
+	if err := m.runRetire(ctx); err != nil {
+		return err
+	}
 	if m.past != nil {
 		if err := m.adopt(ctx, l); err != nil {
 			return err
@@ -370,9 +385,9 @@ func (m *migrator) noteStrays(before, after migrate.Listing) {
 	}
 }
 
-// warnIfUnmigrated tells of new databases that refused a migration, or are held. They exist all the
-// same, so neither that nor failing to find out is an error.
-func (r *remote) warnIfUnmigrated(ctx context.Context, databases ...string) {
+// warnIfUnmigrated tells of new databases that refused a migration, are left alone or are held. They exist all the
+// same, so failing to find out is no error. It counts those that lack a migration which has passed its trial.
+func (r *remote) warnIfUnmigrated(ctx context.Context, databases ...string) (failed int) {
 	ctx, cancel := context.WithTimeout(ctx, warningPatience)
 	defer cancel()
 	l, err := r.MigrationListing(ctx)
@@ -385,6 +400,9 @@ func (r *remote) warnIfUnmigrated(ctx context.Context, databases ...string) {
 		if slices.Contains(databases, f.Database) {
 			fmt.Fprintf(r.errs, "Warning: %s failed migration %s: %s\n",
 				f.Database, f.Migration, printable(f.Message))
+			if !isPaused(l.Status(f.Migration)) {
+				failed++
+			}
 		}
 	}
 	for _, name := range l.Held {
@@ -392,6 +410,16 @@ func (r *remote) warnIfUnmigrated(ctx context.Context, databases ...string) {
 			fmt.Fprintf(r.errs, "Note: %s is held, and gets no migration.\n", name)
 		}
 	}
+	return failed
+}
+
+// someUnmigrated is nil if no database has failed a migration after some act.
+func someUnmigrated(failed int, act string) error {
+	if failed == 0 {
+		return nil
+	}
+	return exitError{exitPartial, fmt.Errorf("%s failed a migration after the %s; 'flotilla migrate' shows why",
+		plural(failed, "database"), act)}
 }
 
 // reportAll prints where each migration stands and why any database lacks one.
@@ -409,7 +437,7 @@ func (m *migrator) reportAll(ctx context.Context, l migrate.Listing) error {
 	} else {
 		err = m.printTables(l, failures)
 	}
-	if shortfall := m.shortfall(l); err == nil && shortfall != nil {
+	if shortfall := m.shortfall(l, failures); err == nil && shortfall != nil {
 		return exitError{exitPartial, shortfall}
 	}
 	return err
@@ -442,7 +470,7 @@ func (m *migrator) printTables(l migrate.Listing, failures []migrate.Failure) er
 }
 
 // shortfall returns why not every database has every migration and every file.
-func (m *migrator) shortfall(l migrate.Listing) error {
+func (m *migrator) shortfall(l migrate.Listing, failures []migrate.Failure) error {
 	var errs []error
 	say := func(format string, args ...any) { errs = append(errs, fmt.Errorf(format, args...)) }
 	for _, file := range m.files {
@@ -470,6 +498,9 @@ func (m *migrator) shortfall(l migrate.Listing) error {
 		} else {
 			fmt.Fprintf(m.errs, "Note: %s.\n", waits)
 		}
+	case slices.ContainsFunc(failures, migrate.Failure.UnknownPast):
+		say("some databases have had migrations that the cluster does not know, and get no further file; " +
+			"put those files back and add --retry, or see --retire")
 	case i >= 0 && all[i].Only > 0 && all[i].Done > 0:
 		say("%s is paused, and some databases have failed or lack it; mend those and add --retry, "+
 			"or add --resume to go on, or see --withdraw", all[i].Name)

@@ -103,37 +103,6 @@ lack are gone for good, name them all with --lost, and start any other node that
 	return cmd
 }
 
-func nodeConfirm(r *remote) *cobra.Command {
-	var acceptLoss bool
-	cmd := &cobra.Command{
-		Use:   "confirm NAME",
-		Short: "Let a node that waits for a witness go on",
-		Long: `A node that starts may wait for peers that alone would know if its disk were an old
-copy. 'flotilla status' says so. This command is your word that the disk is the latest
-that the node has had, and ends the wait. The peers may return later as they are.
-A node that has started and lacks peers is helped only if those run on new disks, and no
-database needs the old ones, which are then given up. Otherwise see 'flotilla db rescue'.
-
-If the disk was restored from a backup or a snapshot, do not confirm it: acknowledged
-writes could be lost, and revoked tokens work again. Bring the peers back, or empty the
-node's data directory. A node that can tell that its directory is a copy refuses, unless
-you add --accept-data-loss.`,
-		Example:           "  flotilla node confirm n2",
-		Args:              cobra.ExactArgs(1),
-		ValidArgsFunction: r.complete(r.nodeNames),
-		RunE: r.run(func(ctx context.Context, args []string) error {
-			if err := r.ConfirmDisk(ctx, args[0], acceptLoss); err != nil {
-				return err
-			}
-			return r.report(named{args[0]}, "%s does not wait for a witness.", args[0])
-		}),
-	}
-	// Starts a node from a copy of its directory, and is off because that may lack acknowledged writes. Give it
-	// if the original and the peers are gone. It has no gain to measure. See journal/bugs/confirmed-old-disk-loses-writes.md.
-	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "go on from a copied directory, without what it lacks")
-	return cmd
-}
-
 func (r *remote) node(ctx context.Context, name string) (cluster.Node, error) {
 	nodes, err := r.Nodes(ctx)
 	if err != nil {

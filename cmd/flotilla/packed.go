@@ -21,11 +21,13 @@ func refusePacked(path string, file io.ReaderAt) error {
 		"\x1f\x8b": "gunzip", "\x28\xb5\x2f\xfd": "unzstd", "BZh": "bunzip2", "\xfd7zXZ\x00": "unxz", "PK\x03\x04": "unzip",
 	} {
 		if bytes.HasPrefix(head[:n], []byte(magic)) {
-			return fmt.Errorf("%s is compressed; unpack it with %s, and import the result", path, tool)
+			return fmt.Errorf("%s is compressed; unpack it with %s first", path, tool)
 		}
 	}
 	return nil
 }
+
+const sqliteHeader = "SQLite format 3\x00"
 
 // refuseLeftOut fails if a directory may hold a database that is no NAME.db at its top.
 func refuseLeftOut(dir string) error {
@@ -63,6 +65,6 @@ func mayBeDatabase(path string, atTop bool) (bool, error) {
 		return false, err
 	}
 	ending := strings.ToLower(filepath.Ext(path))
-	return string(head) == "SQLite format 3\x00" || refusePacked(path, file) != nil ||
+	return string(head) == sqliteHeader || refusePacked(path, file) != nil ||
 		atTop && (ending == ".sql" || ending != ".md" && dump.Recognize(file) != nil), nil
 }

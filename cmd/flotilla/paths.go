@@ -17,7 +17,7 @@ var (
 		`[\w.-]+@[A-Za-z][\w.-]*:)|[A-Za-z][A-Za-z0-9+.-]*://`)
 	takesPaths = regexp.MustCompile(`DIR|FILE|\.json`) // in a command's usage line
 	takesURLs  = regexp.MustCompile(`\bURL\b`)
-	pathFlag   = regexp.MustCompile(`^(data|out|binary|tls-cert|tls-key|(.*-)?(dir|file))$`)
+	pathFlag   = regexp.MustCompile(`^(data|out|into|binary|tls-cert|tls-key|(.*-)?(dir|file))$`)
 )
 
 // refuseURLs fails if a file or a directory is given as a URL. The system would take s3://bucket for

@@ -17,6 +17,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/exports"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -39,7 +41,7 @@ func atFlag(cmd *cobra.Command, at *string, usage string) {
 const atUsage = "a `time` with its zone, or a bookmark; by default the latest state"
 
 func backupRecover(r *remote) *cobra.Command {
-	var from, at string
+	var q restore.Request
 	cmd := &cobra.Command{
 		Use:   "recover --from URL",
 		Short: "Rebuild a lost cluster's databases in this one",
@@ -51,7 +53,7 @@ Exits with 3 if a database is missing or ends before a gap; --json gives the poi
 		Example: "  flotilla backup recover --from 's3://books/prod?endpoint=https://s3.example.com'",
 		Args:    cobra.NoArgs,
 		RunE: r.run(func(ctx context.Context, _ []string) error {
-			recovery, err := r.Recover(ctx, from, at)
+			recovery, err := r.Recover(ctx, q)
 			if err != nil {
 				return err
 			}
@@ -69,9 +71,15 @@ Exits with 3 if a database is missing or ends before a gap; --json gives the poi
 			return r.showRecovery(recovery)
 		}),
 	}
-	cmd.Flags().StringVar(&from, "from", "", "`URL` of the backup")
+	cmd.Flags().StringVar(&q.From, "from", "", "`URL` of the backup")
 	cmd.MarkFlagRequired("from")
-	atFlag(cmd, &at, "recover what there was at a `time`, and not the latest")
+	atFlag(cmd, &q.At, "recover what there was at a `time`, and not the latest")
+	// Shows a bucket that was rolled back or away, and is off because only the operator knows the time. Give it
+	// whenever you do. It has no gain to measure. See journal/bugs/recovery-from-a-rolled-back-bucket-exits-0.md.
+	cmd.Flags().StringVar(&q.LostAt, "lost-at", "", "exit 3 if the backup ends over a minute before this `time`, until which its cluster ran")
+	// Spares applications new tokens, and is off because a revocation after `backup stop` or a move would be undone.
+	// Give it if there was none. It has no gain to measure. See journal/bugs/closed-former-bucket-warns-on-every-revocation.md.
+	cmd.Flags().BoolVar(&q.KeepTokens, "keep-tokens", false, "say that nothing was revoked or suspended after the cluster left this archive")
 	return cmd
 }
 
@@ -99,7 +107,11 @@ func (r *remote) showRecovery(recovery restore.Recovery) error {
 	}
 	if made > 0 {
 		text += "\nThe last state saved is from " + newest.Format(time.RFC3339) + "." +
-			"\nRepeat any revocation that was answered with a warning, and any deletion since then."
+			"\nRepeat any revocation that had not succeeded, and any deletion since then."
+	}
+	if !recovery.Alive.IsZero() {
+		text += "\nThe archive last heard from its cluster at " + recovery.Alive.Format(time.RFC3339) +
+			". If that ran for longer, its later writes are missing."
 	}
 	for _, problem := range problems {
 		text += "\n  - " + printable(problem)
@@ -202,12 +214,12 @@ func writeExport(ctx context.Context, f disk.File, tempDir string, w io.Writer) 
 	if size == 0 { // it was never written
 		source = bytes.NewReader(sqlite.EmptyDatabase())
 	}
-	clean, err := sqlite.Export(ctx, source, database.FileOptions(tempDir), database.EraseResults)
+	clean, err := sqlite.Export(ctx, source, database.FileOptions(tempDir), keys.EraseResults, feed.Drop)
 	if err != nil {
 		return err
 	}
 	defer clean.Close()
-	summed, _, err := trailer.Append(io.NewSectionReader(clean, 0, clean.Size()), clean.Size(), true)
+	summed, _, err := trailer.Append(io.NewSectionReader(clean, 0, clean.Size()), clean.Size())
 	if err == nil {
 		_, err = io.Copy(w, summed)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/client"
 )
 
@@ -42,7 +43,7 @@ type remote struct {
 func newRemote(cmd *cobra.Command) *remote {
 	r := new(remote)
 	flags := cmd.PersistentFlags()
-	flags.StringVar(&r.url, "url", defaultURL, "`URL` of any node")
+	flags.StringVar(&r.url, "url", defaultURL, "`URL` of any node, or several with commas, which are tried in turn")
 	flags.StringVar(&r.token, "token", "", "`token` for a secure cluster; see 'flotilla token'")
 	flags.StringVar(&r.caFile, "ca-file", "", "PEM `file` of the authority to trust for https")
 	flags.DurationVar(&r.timeout, "timeout", client.DefaultTimeout,
@@ -132,7 +133,7 @@ func (r *remote) advise(ctx context.Context, err error) error {
 			"%w\nno node listens there; set --url, or start one with 'flotilla dev'", err)}
 	case errors.As(err, new(x509.UnknownAuthorityError)):
 		return fmt.Errorf("%w\nname your authority with --ca-file", err)
-	case client.Unavailable(err):
+	case client.Unavailable(err), errors.Is(err, store.ErrBusy):
 		return exitError{exitUnavailable, err}
 	case client.HasStatus(err, http.StatusUnauthorized) && r.token == "":
 		return fmt.Errorf("%w\nthis cluster needs --token; make one with 'flotilla token'", err)

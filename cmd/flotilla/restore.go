@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ func dbRestore(r *remote) *cobra.Command {
 		Short: "Take databases back to an earlier state, with their tokens",
 		Long: `The database keeps its id, tokens and limit, and its calls wait while it changes. The writes that are taken
 back stay in its history, and --undo returns to them. A deleted database is undeleted.
+Ids (AUTOINCREMENT and rowids) go back too, so those of the rows that are taken back will be given out again.
 
 A repeat changes nothing, so if the command is interrupted, run it again. With --all or --only it exits
 with 3, and names them, if some databases could not be restored.`,
@@ -41,11 +43,11 @@ with 3, and names them, if some databases could not be restored.`,
 				return usageErrorf("give one of NAME, --all and --only")
 			case len(args) == 1:
 				q.Name = args[0]
-				return r.restoreOne(ctx, q)
+				return r.checkRestoredMigrations(ctx, q, args, r.restoreOne(ctx, q))
 			case q.At == "" && q.BeforeMigration == "" && !q.Undo:
 				return usageErrorf("give --before-migration, --at or --undo")
 			}
-			return r.restoreFleet(ctx, q, only)
+			return r.checkRestoredMigrations(ctx, q, only, r.restoreFleet(ctx, q, only))
 		}),
 	}
 	copyFlags(cmd, &q.Copy)
@@ -62,6 +64,19 @@ with 3, and names them, if some databases could not be restored.`,
 	cmd.MarkFlagsMutuallyExclusive("at", "undo")
 	cmd.MarkFlagsMutuallyExclusive("at", "before-migration")
 	return cmd
+}
+
+// checkRestoredMigrations adds to the outcome of a restore that of its --migrate. It takes no names for all.
+func (r *remote) checkRestoredMigrations(ctx context.Context, q restore.Rewind, names []string, err error) error {
+	if err != nil || !q.Migrate || q.DryRun {
+		return err
+	}
+	if len(names) == 0 {
+		if names, err = r.allDatabases(ctx); err != nil {
+			return fmt.Errorf("the databases are restored, and 'flotilla migrate' shows whether they have their migrations: %w", err)
+		}
+	}
+	return someUnmigrated(r.warnIfUnmigrated(ctx, names...), "restore")
 }
 
 // showFetching shows how much of a database's state the nodes have fetched, until stop is called.
@@ -83,28 +98,38 @@ func (r *remote) showFetching(ctx context.Context, name string) (stop func()) {
 func (r *remote) restoreOne(ctx context.Context, q restore.Rewind) error {
 	stop := r.showFetching(ctx, q.Name)
 	done, err := r.Restore(ctx, q)
+	note := noteLine(done.Note)
 	switch stop(); {
 	case err != nil:
 		return err
 	case done.Unchanged != "":
 		return r.report(done, "Left %s as it is: %s.", q.Name, done.Unchanged)
 	case q.DryRun:
-		return r.report(done, "Would restore %s to %s, and take back %s.", q.Name, done.Mark, batches(int(done.Commits)))
+		return r.report(done, "Would restore %s to %s, and take back %s.%s", q.Name, done.Mark, describeLoss(done.Foreseen()), note)
 	case done.Undo == "":
-		return r.report(done, "Undeleted %s at %s. It needs new tokens.", q.Name, done.Mark)
+		return r.report(done, "Undeleted %s at %s. It needs new tokens.%s", q.Name, done.Mark, note)
 	}
-	return r.report(done, "Restored %s to %s.\nWhat it had is kept at %s; --undo goes back there.", q.Name, done.Mark, done.Undo)
+	return r.report(done, "Restored %s to %s.\nWhat it had is kept at %s; --undo goes back there.%s", q.Name, done.Mark, done.Undo, note)
 }
 
-// batches words a [restore.Rewound.Commits].
-func batches(n int) string {
-	switch n {
-	case 0:
+// noteLine returns an answer's note as a further line of a command's result, or nothing.
+func noteLine(note string) string {
+	if note == "" {
+		return ""
+	}
+	return "\nNote: " + printable(note) + "."
+}
+
+func describeLoss(l restore.Loss) string {
+	switch {
+	case l.Uncounted:
+		return "an unknown number of writes, since some may be unsaved or another database's"
+	case l.Batches == 0:
 		return "no writes"
-	case 1:
+	case l.Batches == 1:
 		return "1 batch of writes, which may be many transactions"
 	}
-	return fmt.Sprintf("up to %s batches of writes, each of which may be many transactions", formatCount(n))
+	return fmt.Sprintf("up to %s batches of writes, each of which may be many transactions", formatCount(int(l.Batches)))
 }
 
 // A fleetResult is one database's.
@@ -163,8 +188,9 @@ func (r *remote) restoreFleet(ctx context.Context, q restore.Rewind, names []str
 }
 
 func (r *remote) showFleetRestore(results []fleetResult, dryRun bool) error {
-	var restored, unchanged, written, commits int
-	var left string
+	var restored, unchanged, written int
+	var total restore.Loss
+	var left, note string
 	for _, db := range results {
 		switch {
 		case db.Error != "":
@@ -172,18 +198,22 @@ func (r *remote) showFleetRestore(results []fleetResult, dryRun bool) error {
 		case db.Unchanged != "":
 			unchanged++
 		default:
-			restored, written, commits = restored+1, written+int(min(db.Commits, 1)), commits+int(db.Commits)
+			loss := db.Foreseen()
+			if restored, note = restored+1, cmp.Or(note, db.Note); loss != (restore.Loss{}) {
+				written++
+			}
+			total = restore.Loss{Batches: total.Batches + loss.Batches, Uncounted: total.Uncounted || loss.Uncounted}
 		}
 	}
 	text := "Restored " + plural(restored, "database")
 	if dryRun {
 		text = fmt.Sprintf("Would restore %s, and in %s of them take back %s", plural(restored, "database"),
-			formatCount(written), batches(commits))
+			formatCount(written), describeLoss(total))
 	}
 	if text += fmt.Sprintf("; %s needed nothing.", formatCount(unchanged)); left != "" {
 		text += " Not restored:" + left
 	}
-	err := r.report(map[string]any{"databases": results}, "%s", text)
+	err := r.report(map[string]any{"databases": results}, "%s%s", text, noteLine(note))
 	if err == nil && left != "" {
 		err = exitError{exitPartial, errors.New("some databases are not restored")}
 	}

@@ -30,6 +30,7 @@ func TestTheShellCommitsNothingWithoutAStatementThatItWithheld(t *testing.T) {
 			if begun.Store(begun.Load() || strings.Contains(call, "BEGIN")); begun.Load() {
 				autocommit = "false"
 			}
+			w.Header().Set("Content-Type", "application/json")
 			io.WriteString(w, `{"baton":"b","results":[`+result+
 				`,{"type":"ok","response":{"type":"get_autocommit","is_autocommit":`+autocommit+`}}]}`)
 		}))

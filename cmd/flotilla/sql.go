@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -19,8 +20,10 @@ import (
 
 func newSQLCommand() *cobra.Command {
 	var (
-		all, whole bool
+		all        bool
+		dumps      dumpFlags
 		formatName string
+		match      string
 		parallel   int
 	)
 	cmd := &cobra.Command{
@@ -49,8 +52,14 @@ Databases that fail are named on standard error, and the exit code is then 3.`,
 			return usageErrorf("--format must be table, csv or json")
 		case all && len(args) > 1:
 			return usageErrorf("--all takes one statement and no database")
+		case cmd.Flags().Changed("match"):
+			pattern, err := auth.ParsePattern(match)
+			if err != nil || !all {
+				return usageErrorf("%v", cmp.Or(err, errors.New("--match goes with --all")))
+			}
+			return r.readAll(ctx, args[0], pattern, format, parallel)
 		case all:
-			return r.readAll(ctx, args[0], format, parallel)
+			return r.readAll(ctx, args[0], "", format, parallel)
 		}
 		s := &shell{remote: r, name: args[0], stream: r.Stream(args[0]), format: format}
 		defer s.close(ctx)
@@ -66,13 +75,14 @@ Databases that fail are named on standard error, and the exit code is then 3.`,
 		if err != nil {
 			return err
 		}
-		return s.runPiped(ctx, script, whole)
+		return s.runPiped(ctx, script, dumps)
 	})
 	flags := cmd.Flags()
 	// Asks every database with one command; the time saved was not measured. Off because it wakes
 	// them all. Turn it on for a question about the whole fleet. No journal entry is about it.
 	flags.BoolVar(&all, "all", false, "run one read on every database")
-	addWholeFlag(cmd, &whole)
+	flags.StringVar(&match, "match", "", "with --all, "+matchUsage)
+	dumps.addTo(cmd)
 	flags.StringVar(&formatName, "format", "table", "table, csv, or json for an object to a line")
 	flags.IntVar(&parallel, "parallel", 16, "databases to read at once, with --all")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(
@@ -81,7 +91,7 @@ Databases that fail are named on standard error, and the exit code is then 3.`,
 }
 
 // readAll prints the rows of one read on every database, as they arrive.
-func (r *remote) readAll(ctx context.Context, sql string, format rowFormat, parallel int) error {
+func (r *remote) readAll(ctx context.Context, sql string, match auth.Pattern, format rowFormat, parallel int) error {
 	// The node refuses a write in any disguise. This spares the user 6,000 such refusals.
 	statements, _ := sqlite.Split(sql + "\n;")
 	if len(statements) != 1 || !startsWith(sql, "SELECT", "WITH", "VALUES", "PRAGMA", "EXPLAIN") {
@@ -93,6 +103,10 @@ func (r *remote) readAll(ctx context.Context, sql string, format rowFormat, para
 	names, err := r.allDatabases(ctx)
 	if err != nil {
 		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !match.Has(name) })
+	if len(names) == 0 && match != "" {
+		return fmt.Errorf("no database matches %s", match)
 	}
 	all := &fleetRows{format: format, out: r.out}
 	failed, err := fleetJob[*hrana.Result]{

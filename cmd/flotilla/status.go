@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/migrate"
@@ -29,6 +30,13 @@ Otherwise this says why not and what to do, and exits with 3. Warnings do not ch
 		Args:    cobra.NoArgs,
 	}
 	r := newRemote(cmd)
+	r.provingSecret(cmd).PreRun = func(cmd *cobra.Command, _ []string) {
+		// The environment may name a file that only the node's user can read, and a status seldom needs it.
+		if _, err := auth.LoadSecret(r.secretFile); err != nil && r.secretFile != "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Going on without the secret:", err)
+			r.secretFile = ""
+		}
+	}
 	cmd.RunE = r.run(func(ctx context.Context, _ []string) error {
 		var s status
 		var err error

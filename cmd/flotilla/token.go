@@ -28,9 +28,9 @@ An existing file is never overwritten.`,
 
 func newTokenCommand() *cobra.Command {
 	var (
-		secretFile, subject string
-		admin, asJSON       bool
-		ttl                 time.Duration
+		secretFile, subject, issuer string
+		admin, asJSON               bool
+		ttl                         time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "token --secret-file FILE --admin",
@@ -48,6 +48,8 @@ A token for one database comes from 'flotilla db token', and a narrow one from '
 				return usageErrorf("--secret-file is required")
 			case ttl <= 0:
 				return usageErrorf("--ttl must be positive")
+			case issuer != "" && !auth.IsSigner(issuer):
+				return usageErrorf("--issuer takes the name that a rescue has printed, which begins with 'secret-'")
 			}
 			claims, err := auth.Scoped("admin", subject)
 			if err != nil {
@@ -57,6 +59,7 @@ A token for one database comes from 'flotilla db token', and a narrow one from '
 			if err != nil {
 				return err
 			}
+			claims.Cluster = issuer
 			token, err := secret.Sign(claims, ttl)
 			if err != nil {
 				return err
@@ -71,6 +74,7 @@ A token for one database comes from 'flotilla db token', and a narrow one from '
 	// without saying so. Give it for operators. See journal/decisions/tokens.md.
 	flags.BoolVar(&admin, "admin", false, "allow administration, and SQL on every database")
 	flags.StringVar(&subject, "subject", "", subjectUsage)
+	flags.StringVar(&issuer, "issuer", "", "the `name` that the cluster asks for, once a rescue has ended these tokens")
 	flags.DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	// For scripts, and to note the id. Off because most want the token alone. It has no gain to measure.
 	flags.BoolVar(&asJSON, "json", false, "print the token and its id as JSON")
@@ -86,8 +90,11 @@ A token for one database comes from 'flotilla db token', and a narrow one from '
 
 const subjectUsage = "the `name` of whoever will hold the token, for the audit log"
 
+const matchUsage = "only the databases of this `pattern`, such as 'acme-*,beta-??'"
+
 func newTokenCreateCommand() *cobra.Command {
-	var scope, subject string
+	var scope, subject, match string
+	var limits auth.Limits
 	var ttl time.Duration
 	cmd := &cobra.Command{
 		Use:   "create --scope SCOPE --subject NAME",
@@ -97,25 +104,42 @@ func newTokenCreateCommand() *cobra.Command {
   metrics     read /metrics
   observe     that, and look at the cluster and its databases, but at no rows
   provision   create and describe databases, and make tokens for any of them
+  sql         run SQL on all databases, or those of --match, and list them
+  feed        read their changes, and the exports that those start from
   admin       everything`,
-		Example: "  flotilla token create --scope metrics --subject prometheus --ttl 365d",
-		Args:    cobra.NoArgs,
+		Example: `  flotilla token create --scope metrics --subject prometheus --ttl 365d
+  flotilla token create --scope sql --subject api --match 'acme-*' --no-ddl`,
+		Args: cobra.NoArgs,
 	}
 	r := newRemote(cmd)
 	cmd.RunE = r.run(func(ctx context.Context, _ []string) error {
-		if scope == "" || subject == "" {
-			return usageErrorf("--scope and --subject are required")
+		if scope == "" {
+			return usageErrorf("--scope is required")
 		}
-		if _, err := auth.Scoped(scope, subject); err != nil {
+		if cmd.Flags().Changed("match") {
+			limits.Match = &match
+		}
+		claims, err := auth.Scoped(scope, subject)
+		if err == nil {
+			_, err = claims.Within(limits)
+		}
+		if err != nil {
 			return usageErrorf("%v", err)
+		} else if subject == "" && !claims.Scope.IsService() {
+			return usageErrorf("--subject is required")
 		}
-		made, err := r.CreateToken(ctx, scope, subject, ttl)
+		made, err := r.CreateToken(ctx, scope, subject, limits, ttl)
 		if err != nil {
 			return err
 		}
 		return r.report(made, "%s", made.Token)
 	})
-	cmd.Flags().StringVar(&scope, "scope", "", "metrics, observe, provision or admin")
+	cmd.Flags().StringVar(&scope, "scope", "", "metrics, observe, provision, sql, feed or admin")
+	cmd.Flags().StringVar(&match, "match", "", matchUsage)
+	// These two limit the harm of a bug or a leak, and have no gain to measure. Off because most services write,
+	// and some migrate: give them wherever they fit. See journal/decisions/service-token.md.
+	cmd.Flags().BoolVar(&limits.ReadOnly, "read-only", false, "allow the scope sql no writes")
+	cmd.Flags().BoolVar(&limits.NoDDL, "no-ddl", false, "allow the scope sql no CREATE, ALTER or DROP")
 	cmd.Flags().StringVar(&subject, "subject", "", subjectUsage)
 	cmd.Flags().DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	return cmd
@@ -164,6 +188,7 @@ func (r *remote) warnUnsaved(done client.Revoked) {
 func dbToken(r *remote) *cobra.Command {
 	var ttl time.Duration
 	var readOnly bool
+	var subject string
 	cmd := &cobra.Command{
 		Use:   "token NAME",
 		Short: "Have the cluster make a token for a database",
@@ -172,7 +197,7 @@ It opens no later database of that name, and 'flotilla db revoke' ends it.`,
 		Example: "  flotilla db token acme --ttl 30d",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
-			issued, err := r.IssueToken(ctx, args[0], ttl, readOnly)
+			issued, err := r.IssueToken(ctx, args[0], ttl, readOnly, subject)
 			if err != nil {
 				return err
 			}
@@ -182,6 +207,7 @@ It opens no later database of that name, and 'flotilla db revoke' ends it.`,
 	// Limits the harm of a token that leaks, and has no gain to measure. Off because most
 	// applications write: give it for reports. See journal/decisions/tokens.md.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "allow no writes")
+	cmd.Flags().StringVar(&subject, "subject", "", "who will hold it, as the change feed shows its commits")
 	cmd.Flags().DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	return cmd
 }

@@ -71,7 +71,7 @@ func (r *remote) printUsage(value any, page usage.Page) (err error) {
 	if err == nil && len(page.MissingCells) > 0 {
 		err = exitError{exitPartial, fmt.Errorf("the databases of cells %v are missing", page.MissingCells)}
 	} else if len(page.IncompleteDays) > 0 { // no other try would find more
-		fmt.Fprintf(r.errs, "Counts may have been lost, with a node or in a rescue, on %s.\n", someDays(page.IncompleteDays))
+		fmt.Fprintf(r.errs, "Counts may have been lost, with a node or in a rescue or recovery, on %s.\n", someDays(page.IncompleteDays))
 	} else if err == nil && page.Incomplete {
 		err = exitError{exitPartial, errors.New("a part of the directory does not answer, or some sizes are not known yet; try again")}
 	}

@@ -1,5 +1,4 @@
 import { Ledger, exactCents } from "./ledger.js";
-import { OutcomeUnknown } from "./retry.js";
 
 const usage = `usage: node cli.js open FIRM ACCOUNT...
        node cli.js post FIRM FROM TO CENTS [MEMO] [--key=KEY]
@@ -10,16 +9,16 @@ const { FLOTILLA_URL: url, FLOTILLA_TOKEN: token } = process.env;
 const words = process.argv.slice(2);
 const key = words.find((word) => /^--key=./.test(word))?.slice("--key=".length);
 const [command, firm, ...args] = words.filter((word) => word !== `--key=${key}`);
-const ledger = new Ledger({ url, token }, firm);
+const ledger = () => new Ledger({ url, token }, firm);
 
 const commands = {
-  open: (...accounts) => ledger.open(accounts),
+  open: async (...accounts) => ledger().open(accounts),
   async post(from, to, cents, memo = "") {
     const amount = exactCents(cents);
-    console.log(`entry ${await ledger.post(memo, { [from]: -amount, [to]: amount }, key)}`);
+    console.log(`entry ${await ledger().post(memo, { [from]: -amount, [to]: amount }, key)}`);
   },
   async balances() {
-    for (const [account, cents] of Object.entries(await ledger.balances())) {
+    for (const [account, cents] of Object.entries(await ledger().balances())) {
       const digits = String(cents < 0n ? -cents : cents).padStart(3, "0");
       const amount = `${cents < 0n ? "-" : ""}${digits.slice(0, -2)}.${digits.slice(-2)}`;
       console.log(account.padEnd(20), amount.padStart(12));
@@ -36,8 +35,10 @@ if (!url || !firm || !known || stray || args.length < commands[command].length) 
 }
 await commands[command](...args).catch((error) => {
   console.error(error.message);
-  if (command === "post" && error instanceof OutcomeUnknown) {
-    console.error(`To find out, repeat the command within ten minutes, with --key=${error.key}`);
+  // A refusal of a repeat says nothing of the first attempt, unless it is the SQL's, which the key has stored.
+  const repeatRefused = key !== undefined && error.outcome === "not_applied" && !error.code.startsWith("SQLITE_");
+  if (command === "post" && (error.outcome === "unknown" || repeatRefused)) {
+    console.error(`To find out, repeat the command within ten minutes, with --key=${error.key ?? key}`);
     process.exit(3);
   }
   process.exit(1);

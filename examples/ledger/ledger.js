@@ -1,4 +1,4 @@
-import { batchOnce, retry, send } from "./retry.js";
+import { createClient, withKey } from "@flotilla-db/client";
 
 const schema = [
   `CREATE TABLE IF NOT EXISTS accounts (
@@ -29,36 +29,33 @@ export function exactCents(cents) {
 export class Ledger {
   #cluster;
   #firm;
-  #database;
+  #db;
 
   // cluster is { url, token }: any node or a load balancer, and a token unless it is insecure.
   /** @param {{url: string, token?: string}} cluster @param {string} firm */
   constructor(cluster, firm) {
     this.#cluster = cluster;
     this.#firm = encodeURIComponent(firm);
-    this.#database = { url: `${cluster.url}/db/${this.#firm}/`, authToken: cluster.token };
+    this.#db = createClient({ url: `${cluster.url}/db/${this.#firm}/`, authToken: cluster.token, intMode: "bigint" });
   }
 
   // open creates the firm's database, its tables and the accounts, unless they are there.
-  // It needs an admin token.
+  // It needs an admin token, and can be repeated after any error.
   /** @type {(accounts: string[]) => Promise<void>} */
   async open(accounts) {
     const { url, token = "" } = this.#cluster;
     const create = { method: "PUT", headers: { authorization: `Bearer ${token}` } };
-    await retry(() =>
-      send(new Request(`${url}/v1/databases/${this.#firm}`, create)).catch((error) => {
-        if (error.status !== 409) throw error; // it exists, perhaps by an earlier attempt
-      }),
-    );
+    const response = await fetch(`${url}/v1/databases/${this.#firm}`, create);
+    if (!response.ok && response.status !== 409) throw new Error(await response.text()); // 409: it exists
     const sql = "INSERT OR IGNORE INTO accounts (name) VALUES (?)";
     const inserts = accounts.map((name) => ({ sql, args: [name] }));
-    await batchOnce(this.#database, [...schema, ...inserts], "write");
+    await this.#db.batch([...schema, ...inserts], "write");
   }
 
   // post records an entry and returns its id. lines maps accounts to cents, which add up to zero.
-  // It is one batch and not an interactive transaction, so that it can be repeated as a whole.
-  // After OutcomeUnknown, post the same entry with the error's key.
-  /** @type {(memo: string, lines: Record<string, number | bigint | string>, key?: string) => Promise<number>} */
+  // It is one batch and not an interactive transaction, so that it outlasts a change of leader.
+  // After an error whose outcome is "unknown", post the same entry with the error's key.
+  /** @type {(memo: string, lines: Record<string, number | bigint | string>, key?: string) => Promise<bigint>} */
   async post(memo, lines, key) {
     const amounts = Object.entries(lines).map(([account, cents]) => [account, exactCents(cents)]);
     if (amounts.reduce((sum, [, cents]) => sum + cents, 0n) !== 0n) {
@@ -69,15 +66,15 @@ export class Ledger {
       { sql: "INSERT INTO entries (memo) VALUES (?) RETURNING id", args: [memo] },
       ...amounts.map((args) => ({ sql: line, args })),
     ];
-    const [entry] = await batchOnce(this.#database, statements, "write", key);
+    const write = () => this.#db.batch(statements, "write");
+    const [entry] = await (key === undefined ? write() : withKey(key, write));
     return entry.rows[0].id;
   }
 
   // balances maps each account to its cents, counting every entry that has been acknowledged.
   /** @type {() => Promise<Record<string, bigint>>} */
   async balances() {
-    const sql = "SELECT name, balance FROM accounts ORDER BY name";
-    const [{ rows }] = await batchOnce({ ...this.#database, intMode: "bigint" }, [sql], "read");
+    const { rows } = await this.#db.execute("SELECT name, balance FROM accounts ORDER BY name");
     return Object.fromEntries(rows.map((row) => [row.name, row.balance]));
   }
 }

@@ -7,7 +7,6 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { Ledger } from "./ledger.js";
-import { OutcomeUnknown, Refused, batchOnce } from "./retry.js";
 
 const cluster = { url: process.env.FLOTILLA_URL, token: process.env.FLOTILLA_TOKEN };
 
@@ -26,73 +25,15 @@ test("a bad entry leaves no trace, and firms are kept apart", async () => {
   assert.deepEqual(await b.balances(), { bank: 0n, sales: 0n });
 });
 
-test("each entry is posted once, though requests and answers are lost", async (t) => {
-  const realFetch = fetch;
-  let sent = 0;
-  t.mock.method(globalThis, "fetch", async (...args) => {
-    const fate = sent++ % 4;
-    if (fate === 1) throw new TypeError("the request was lost");
-    const response = await realFetch(...args);
-    if (fate === 0) throw new TypeError("the answer was lost");
-    return response;
-  });
-  const ledger = await open();
-  const sales = Array.from({ length: 50 }, () => ledger.post("sale", { bank: 1, sales: -1 }));
-  assert.equal(Math.max(...(await Promise.all(sales))), 50);
-  assert.deepEqual(await ledger.balances(), { bank: 50n, sales: -50n });
-});
-
-// script has the next calls of fetch end as told: "lost" after they have run, or else in a
-// response that the cluster never saw.
-function script(t, ...fates) {
-  const realFetch = fetch;
-  const mock = t.mock.method(globalThis, "fetch", async (...args) => {
-    const fate = fates.shift();
-    if (fates.length === 0) mock.mock.restore();
-    if (fate !== "lost") return fate;
-    await realFetch(...args);
-    throw new TypeError("the answer was lost");
-  });
-}
-
 const sale = { bank: 1n, sales: -1n };
-const status = (status) => new Response("no", { status });
-
-test("a refusal of a retry does not say that the entry failed", async (t) => {
-  const ledger = await open();
-  script(t, status(401));
-  await assert.rejects(ledger.post("sale", sale), Refused);
-
-  script(t, "lost", status(429), status(502), status(200));
-  assert.equal(await ledger.post("sale", sale), 1);
-
-  script(t, "lost", status(401));
-  const error = await ledger.post("sale", sale).catch((error) => error);
-  assert.ok(error instanceof OutcomeUnknown, error);
-  assert.equal(await ledger.post("sale", sale, error.key), 2);
-
-  script(t, "lost");
-  await assert.rejects(ledger.post("typo", { bank: 5, sails: -5 }), /FOREIGN KEY/);
-  assert.deepEqual(await ledger.balances(), { bank: 2n, sales: -2n });
-});
-
-test("a WebSocket URL does not lose the key", async () => {
-  const firm = `firm-${randomUUID()}`;
-  await open(firm);
-  const url = `${cluster.url.replace("http", "ws")}/db/${firm}/`;
-  const insert = ["INSERT INTO entries (memo) VALUES ('once') RETURNING id"];
-  for (let i = 0; i < 2; i++) {
-    const [{ rows }] = await batchOnce({ url, authToken: cluster.token }, insert, "write", "key");
-    assert.equal(rows[0].id, 1);
-  }
-});
 
 test("the command says how to find out an unknown outcome", async (t) => {
   const firm = `firm-${randomUUID()}`;
   const ledger = await open(firm);
   let calls = 0;
   const proxy = createServer(async (request, response) => {
-    if (calls++ > 0) return response.writeHead(401).end();
+    const refusal = JSON.stringify({ code: "UNAUTHORIZED", message: "expired", error: "expired" });
+    if (calls++ > 0) return response.writeHead(401).end(refusal);
     const { authorization, "idempotency-key": key } = request.headers;
     const headers = { authorization, "idempotency-key": key };
     const body = Buffer.concat(await request.toArray());

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -20,8 +21,12 @@ func scopesFor(pattern string) []auth.Scope {
 		return []auth.Scope{auth.Provision}
 	case "GET /v1/databases/{name}", "GET /v1/databases/{name}/id", "GET /v1/deadline":
 		return []auth.Scope{auth.Observe, auth.Provision}
-	case "GET /v1/databases/{database}/export": // no other GET under /v1/ may show a tenant's rows
-		return nil
+	case "GET /v1/databases":
+		return []auth.Scope{auth.Observe, auth.SQL, auth.Feed}
+	case "GET /v1/feed", "GET /v1/databases/{database}/feed":
+		return []auth.Scope{auth.Observe, auth.Feed}
+	case exportRoute, changesRoute, changedRoute: // no other GET may show a tenant's rows
+		return []auth.Scope{auth.Feed}
 	}
 	if strings.HasPrefix(pattern, "GET /v1/") {
 		return []auth.Scope{auth.Observe}
@@ -31,18 +36,21 @@ func scopesFor(pattern string) []auth.Scope {
 
 // A node that is out of touch serves only the requests that show that it is, and those that end it. They need a
 // token that is not [auth.Issued], whose revocation must reach every node. A restored disk may have lost even that
-// one, so those that would put tenants' data back into service need the secret too.
+// one, so those that show anything, or would put tenants' data back into service, need the secret too.
 var (
-	diagnosis = []string{
-		"GET /v1/status", "GET /metrics", "POST /v1/cluster/init", "GET /v1/databases/{name}/id", "GET /v1/deadline",
+	preliminary = []string{"POST /v1/cluster/init", "GET /v1/databases/{name}/id", "GET /v1/deadline"}
+	diagnosis   = []string{"GET /v1/status", "GET /metrics"}
+	recovery    = []string{
+		"POST /v1/nodes/{node}/confirm", "POST /v1/cluster/confirm", "POST /v1/rescue", "POST /v1/databases/{name}/rescue",
 	}
-	recovery = []string{"POST /v1/nodes/{node}/confirm", "POST /v1/rescue", "POST /v1/databases/{name}/rescue"}
 )
 
 const (
 	cannotTell = "this node reaches neither half of its cell nor the root, so it cannot tell whether the token has been revoked"
-	outOfTouch = cannotTell + "; use another node. `flotilla status`, and with --secret-file `flotilla node confirm` and " +
-		"`flotilla db rescue`, still work here"
+	outOfTouch = cannotTell + "; use another node. With --secret-file, `flotilla status`, `flotilla node confirm` and " +
+		"`flotilla db rescue` still work here"
+	needsSecret = cannotTell + ". Show that you have the cluster's secret: give the command --secret-file, or set " +
+		"FLOTILLA_SECRET_FILE"
 )
 
 func tokenOf(r *http.Request) string { return admission.Bearer(r.Header.Get("Authorization")) }
@@ -54,13 +62,18 @@ func (s *Server) authorizeAdmin(r *http.Request) (admission.Holder, *admission.P
 		return who, p
 	case aware != auth.Current && auth.Issued(who.TokenID):
 		return who, admission.NotApplied.Because(outOfTouch + ", with a token from `flotilla token --admin`")
-	case slices.Contains(diagnosis, r.Pattern):
+	case slices.Contains(preliminary, r.Pattern):
 		return who, nil
+	case slices.Contains(diagnosis, r.Pattern):
+		// A survivor has run since it was in touch, and no revocation of such a token succeeds without it.
+		if aware != auth.OutOfTouch || s.provesSecret(r) {
+			return who, nil
+		} else if s.o.Cluster.Joined() == nil {
+			return who, admission.NotApplied.Because(needsSecret)
+		}
 	case slices.Contains(recovery, r.Pattern):
-		// The endpoint sees to it that the deadline has not passed.
-		if aware < auth.Unconfirmed && !s.o.Secret.Proves(r.Header.Get(auth.ProofHeader), r.URL.Query().Get("deadline")) {
-			p = admission.Forbidden.Because(cannotTell + ". Show that you have the cluster's secret: give the command " +
-				"--secret-file, or set FLOTILLA_SECRET_FILE")
+		if aware < auth.Unconfirmed && !s.provesSecret(r) {
+			p = admission.Forbidden.Because(needsSecret)
 		}
 		return who, p
 	}
@@ -71,6 +84,11 @@ func (s *Server) authorizeAdmin(r *http.Request) (admission.Holder, *admission.P
 		p = admission.NotApplied.Because(outOfTouch)
 	}
 	return who, p
+}
+
+// provesSecret leaves it to the endpoint to see that the deadline has not passed.
+func (s *Server) provesSecret(r *http.Request) bool {
+	return s.o.Secret.Proves(r.Header.Get(auth.ProofHeader), r.URL.Query().Get("deadline"))
 }
 
 // A caller is who makes an administrative request. Its token is judged as the request arrives, again once that
@@ -120,6 +138,9 @@ func (s *Server) guarded(next http.HandlerFunc) http.HandlerFunc {
 		if name := r.PathValue("database"); p == nil && name != "" {
 			p = admission.CheckName(name)
 		}
+		if name := cmp.Or(r.PathValue("database"), r.PathValue("name")); p == nil && name != "" {
+			p = who.Reaches(name)
+		}
 		if p == nil && isAct(r) && len(actionOf(r)) > maxAudited {
 			p = admission.BadRequest.Because("the URL can have at most %d bytes", maxAudited)
 		}
@@ -137,10 +158,11 @@ func (s *Server) guarded(next http.HandlerFunc) http.HandlerFunc {
 			r = r.WithContext(auth.WithoutRows(r.Context()))
 		}
 		c := &caller{server: s, who: who, authorized: time.Now()}
-		if r = r.WithContext(context.WithValue(r.Context(), callerKey{}, c)); stranger || !isAct(r) {
-			serve(w, r)
-		} else {
+		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, c))
+		if !stranger && (isAct(r) || s.feedReaders.lack(r, c.authorized)) {
 			c.audited(w, r, serve)
+		} else {
+			serve(w, r)
 		}
 	}
 }
@@ -156,8 +178,12 @@ func inForce(next http.HandlerFunc) http.HandlerFunc {
 		}
 		if nodesTurn(r, c.who.TokenID); c.act != nil {
 			logged := make(chan struct{})
-			c.act.Begin(func() { close(logged) })
+			if !c.act.Begin(func() { close(logged) }) {
+				fail(w, r, admission.NotApplied.Because(admission.AuditFull))
+				return
+			}
 			<-logged
+			c.server.feedReaders.add(r)
 		}
 		next(w, r.WithContext(auth.WithStanding(r.Context(), c.who.Token, func() error { return standing(r) })))
 	}

@@ -22,11 +22,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
-	"github.com/flotilla-db/flotilla/internal/cluster/restore"
-	"github.com/flotilla-db/flotilla/internal/cluster/usage"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/logging"
-	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
 // A heldRequest has sent its head, and keeps its body back.
@@ -58,10 +55,7 @@ func (h heldRequest) status() int {
 
 // The list is the rows of node.TestEveryRouteRefusesATokenThatHasEndedInAnyWay.
 func TestEveryRouteIsListed(t *testing.T) {
-	f := start(t, Options{
-		Backup: new(restore.Backup), Usage: new(usage.Ledger),
-		Routes: new(migrate.Migrator).Routes(), Gatherer: prometheus.NewRegistry(),
-	})
+	f := startWithEveryRoute(t)
 	listed, err := os.ReadFile("testdata/routes.txt")
 	check(t, err)
 	if want := strings.Join(slices.Sorted(maps.Keys(f.server.administration())), "\n") + "\n"; string(listed) != want {
@@ -92,7 +86,12 @@ func TestAnExportOrACreationEndsWithItsToken(t *testing.T) {
 	f.expect(f.do("PUT /v1/databases/acme", nil, "Authorization", "Bearer "+token), 401, "revoked")
 
 	f = start(t, Options{Secret: secret, Cluster: &revokingCluster{id: auth.IDOf(token)}})
-	response, err := http.ReadResponse(f.hold("GET /v1/databases/acme/export", token).Reader, nil)
+	export := f.hold("GET /v1/databases/acme/export", token)
+	if status := export.status(); status != http.StatusContinue {
+		t.Fatalf("its body was not asked for: status %d", status)
+	}
+	fmt.Fprint(export.Conn, "{}")
+	response, err := http.ReadResponse(export.Reader, nil)
 	if err == nil {
 		_, err = io.Copy(io.Discard, response.Body)
 	}
@@ -114,7 +113,9 @@ func TestANodeThatIsOutOfTouchAsksForProofOfTheSecret(t *testing.T) {
 	secret, sign := newSecret(t)
 	other, _ := newSecret(t)
 	f := start(t, Options{Secret: secret, Cluster: new(loneCluster)})
-	for _, route := range []string{"POST /v1/nodes/n1/confirm", "POST /v1/rescue", "POST /v1/databases/acme/rescue"} {
+	for _, route := range []string{
+		"POST /v1/nodes/n1/confirm", "POST /v1/cluster/confirm", "POST /v1/rescue", "POST /v1/databases/acme/rescue",
+	} {
 		try := func(query, proof string) answer {
 			return f.do(route+query, strings.NewReader("{}"),
 				"Authorization", "Bearer "+sign(auth.Claims{Admin: true}), auth.ProofHeader, proof)
@@ -123,6 +124,19 @@ func TestANodeThatIsOutOfTouchAsksForProofOfTheSecret(t *testing.T) {
 		for _, proof := range []string{"", other.Proof("now"), secret.Proof("earlier")} {
 			f.expect(try("?deadline=now", proof), 403, "--secret-file")
 		}
+		f.expect(try("?deadline=now", secret.Proof("now")), 409, "it got to the endpoint")
+	}
+}
+
+func TestANodeThatIsOutOfTouchShowsItselfOnlyToTheSecret(t *testing.T) {
+	secret, sign := newSecret(t)
+	f := start(t, Options{Secret: secret, Cluster: new(loneCluster), Gatherer: prometheus.NewRegistry()})
+	for _, route := range []string{"GET /v1/status", "GET /metrics"} {
+		try := func(query, proof string) answer {
+			return f.do(route+query, nil, "Authorization", "Bearer "+sign(auth.Claims{Admin: true}), auth.ProofHeader, proof)
+		}
+		f.expect(try("", ""), 503, "--secret-file")
+		f.expect(try("?deadline=now", secret.Proof("earlier")), 503, "--secret-file")
 		f.expect(try("?deadline=now", secret.Proof("now")), 409, "it got to the endpoint")
 	}
 }
@@ -151,6 +165,11 @@ func TestAnActIsLoggedInFullBeforeItTakesEffect(t *testing.T) {
 	var lines auditLines
 	var logged atomic.Value // when the act took effect
 	audit := logging.NewAudit(logging.NewQueue(&lines), func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, nil) })
+	routeOptions["POST /v1/act"] = options{texts: "a", flags: "erase", body: struct {
+		wishes
+		SQL string `json:"sql"`
+	}{}}
+	defer delete(routeOptions, "POST /v1/act")
 	f := start(t, Options{
 		Secret: secret, Audit: audit,
 		Routes: map[string]Endpoint{"POST /v1/act": func(*http.Request) (int, any, error) {
@@ -170,8 +189,9 @@ func TestAnActIsLoggedInFullBeforeItTakesEffect(t *testing.T) {
 	for _, test := range []struct{ request, body, want string }{
 		{"POST /db/acme/v2/pipeline", "{}", "action=sql database=acme"},
 		{"POST /v1/act?a=" + strings.Repeat("x", 600) + "&%65rase=1", "", "erase=1"},
-		{"POST /v1/act", `{"database":"globex","DATABASE":"acme"}`, "database=acme"},
+		{"POST /v1/act", `{"DATABASE":"acme"}`, "database=acme"},
 		{"POST /v1/act", `{"name":"copy","sql":"private","migrations":[{"name":"001","sql":"private"}]}`, "copy.*001"},
+		{"POST /v1/act", `{"names":["001"],"keep_tokens":true}`, "001.*keep_tokens"},
 		{"POST /v1/act", `{"url":"s3://me:private@bucket"}`, "s3://bucket"},
 	} {
 		f.expect(f.do(test.request, strings.NewReader(test.body), "Authorization", admin), 200, "")
@@ -181,4 +201,41 @@ func TestAnActIsLoggedInFullBeforeItTakesEffect(t *testing.T) {
 		}
 	}
 	f.expect(f.do("POST /v1/act?a="+strings.Repeat("x", maxAudited), nil, "Authorization", admin), 400, "URL")
+	f.expect(f.do("POST /v1/act", strings.NewReader(`{"database":"globex","DATABASE":"acme"}`), "Authorization", admin), 400, "twice")
+}
+
+func TestNoActTakesEffectWithoutRoomForItsAuditLine(t *testing.T) {
+	secret, sign := newSecret(t)
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	audit := logging.NewAudit(logging.NewQueue(writer), func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, nil) })
+	var done atomic.Int32
+	f := start(t, Options{
+		Secret: secret, Audit: audit,
+		Routes: map[string]Endpoint{"POST /v1/act": func(*http.Request) (int, any, error) {
+			done.Add(1)
+			return 200, nil, nil
+		}},
+		Router: routerFunc(func(name string, c database.Call) database.Reply {
+			done.Add(1)
+			return answerOK(name, c)
+		}),
+	})
+	for audit.Log(logging.Act, strings.Repeat("x", 1<<20)) {
+	}
+	admin, tenant := "Bearer "+sign(auth.Claims{Admin: true}), "Bearer "+sign(auth.Claims{Database: "acme"})
+	const call = `{"requests":[{"type":"execute","stmt":{"sql":"DELETE FROM t"}},{"type":"close"}]}`
+	f.expect(f.do("POST /v1/act", nil, "Authorization", admin), 503, "audit")
+	f.expect(f.do("POST /db/acme/v2/pipeline", strings.NewReader(call), "Authorization", admin), 200, "NOT_APPLIED")
+	if done.Load() != 0 {
+		t.Fatal("an act took effect, and the audit log lacks it")
+	}
+	f.expect(f.do("GET /v1/databases", nil, "Authorization", admin), 200, "databases")
+	f.expect(f.do("POST /db/acme/v2/pipeline", strings.NewReader(call), "Authorization", tenant), 200, `"results":[]`)
+
+	go io.Copy(io.Discard, reader)
+	for !audit.Log(logging.Refusal, "the reader has caught up") {
+		time.Sleep(time.Millisecond)
+	}
+	f.expect(f.do("POST /v1/act", nil, "Authorization", admin), 200, "")
 }

@@ -5,19 +5,20 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
-	"github.com/flotilla-db/flotilla/internal/format"
+	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
@@ -61,6 +62,7 @@ type Cluster interface {
 	Nodes(ctx context.Context) ([]cluster.Node, error)
 	Drain(ctx context.Context, node string) error
 	ConfirmDisk(ctx context.Context, node string, acceptLoss bool) error
+	ConfirmStarting(ctx context.Context, acceptLoss bool) ([]string, error)
 	Remove(ctx context.Context, node string, lost []string, o ...rescue.Option) error
 	Overview(ctx context.Context) (cluster.Overview, error)
 }
@@ -90,12 +92,13 @@ func (a admin) endpoints() map[string]Endpoint {
 		"GET /v1/set-aside":                a.setAside,
 		"DELETE /v1/set-aside/{node}/{id}": a.purge,
 
+		"POST /v1/cluster/confirm": a.confirmStarting,
 		"POST /v1/cluster/init":    wholeCluster(a.cluster.Init),
-		"POST /v1/cluster/upgrade": a.inTime(wholeCluster(a.cluster.Upgrade)),
+		"POST /v1/cluster/upgrade": wholeCluster(a.cluster.Upgrade),
 
 		"GET /v1/cells":                  a.cells,
-		"POST /v1/cells/{cell}/weight":   a.inTime(a.weigh),
-		"POST /v1/databases/{name}/move": a.inTime(a.move),
+		"POST /v1/cells/{cell}/weight":   a.weigh,
+		"POST /v1/databases/{name}/move": a.move,
 
 		"GET /v1/nodes":                 a.nodes,
 		"POST /v1/nodes/{node}/drain":   a.drain,
@@ -169,10 +172,13 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 		NodeURL    string   `json:"node_url"`             // in the database's cell
 		Migrations []string `json:"migrations,omitempty"` // that an import ran
 	}
-	if file == nil {
-		address, err = a.cluster.Create(r.Context(), db, nil)
-	} else {
+	switch {
+	case file != nil:
 		address, created.Migrations, err = a.cluster.Import(r.Context(), db, file, past)
+	case past == cluster.Past{}, past == cluster.Past{AppliedThrough: migrate.NoMigration}:
+		address, err = a.cluster.Create(r.Context(), db, nil)
+	default:
+		err = fmt.Errorf("%w request: its URL describes a file to import, but its body has no file", cluster.ErrInvalid)
 	}
 	best := url.URL{Scheme: a.scheme, Host: address, Path: "/db/" + db.Name + "/"}
 	created.Name, created.URL, created.NodeURL = db.Name, best.String(), best.String()
@@ -198,7 +204,7 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 		page := sqlite.EmptyDatabase()
 		file, size = io.NopCloser(bytes.NewReader(page)), int64(len(page))
 	}
-	summed, size, err := trailer.Append(file, size, a.cluster.Allows(format.Third))
+	summed, size, err := trailer.Append(file, size)
 	if err != nil {
 		fail(w, r, problemOf(fmt.Errorf("%w: %v", cluster.ErrNotApplied, err)))
 		return
@@ -216,17 +222,17 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 func (a admin) list(r *http.Request) (int, any, error) {
 	params := r.URL.Query()
 	limit, err := limitOf(params, defaultPage)
-	if err != nil {
+	if err = cmp.Or(err, without(r, "a list by name", "from", "to"), onlyByName(r)); err != nil {
 		return 0, nil, err
 	}
 	var page cluster.DatabasePage
 	switch state := health.State(params.Get("state")); state {
 	case "":
 		list := a.cluster.List
-		if params.Get("partial") == "true" {
+		if asks(r, "partial") {
 			list = a.cluster.ListAvailable
 		}
-		page, err = list(r.Context(), params.Get("after"), limit)
+		page, err = matching(r.Context(), list, callerOf(r).who.Match, params.Get("after"), limit)
 	case health.AtRisk, health.Unavailable:
 		page, err = a.cluster.Troubled(r.Context(), state, params.Get("after"), limit)
 	default:
@@ -239,17 +245,54 @@ func (a admin) list(r *http.Request) (int, any, error) {
 	return http.StatusOK, page, err
 }
 
-func (a admin) configure(r *http.Request) (int, any, error) {
-	var change struct {
-		MaxSize *int64 `json:"max_size"`
+// onlyByName keeps a service's token from the lists that tell of the cluster, or of usage.
+func onlyByName(r *http.Request) error {
+	if scope := callerOf(r).who.Scope; scope.IsService() {
+		return without(r, "the scope "+string(scope), "state", "node", "sort")
 	}
-	err := json.NewDecoder(r.Body).Decode(&change)
+	return nil
+}
+
+type lister = func(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
+
+// matching lists only the databases in a pattern. Not even its Next names another.
+func matching(ctx context.Context, list lister, p auth.Pattern, after string, limit int) (cluster.DatabasePage, error) {
+	if p == "" {
+		return list(ctx, after, limit)
+	}
+	var found cluster.DatabasePage
+	for {
+		page, err := list(ctx, after, maxPage)
+		if err != nil {
+			return found, err
+		}
+		found.Incomplete = found.Incomplete || page.Incomplete
+		found.MissingCells = slices.Compact(slices.Sorted(slices.Values(append(found.MissingCells, page.MissingCells...))))
+		for _, entry := range page.Databases {
+			if p.Has(entry.Name) {
+				found.Databases = append(found.Databases, entry)
+			}
+		}
+		if len(found.Databases) > limit {
+			found.Databases, found.Next = found.Databases[:limit], found.Databases[limit-1].Name
+			return found, nil
+		}
+		if after = page.Next; after == "" {
+			return found, nil
+		}
+	}
+}
+
+type sizeLimit struct {
+	MaxSize *int64 `json:"max_size"`
+}
+
+func (a admin) configure(r *http.Request) (int, any, error) {
+	var change sizeLimit
+	err := decode(r, &change)
 	if err != nil || change.MaxSize == nil || *change.MaxSize < 0 {
 		return 0, nil, fmt.Errorf(`%w: send {"max_size": BYTES}, or 0 for the default`,
 			cluster.ErrInvalid)
-	}
-	if err := a.checkDeadline(r); err != nil {
-		return 0, nil, err
 	}
 	return command(func(ctx context.Context, db cluster.Ref) error {
 		return a.cluster.SetMaxSize(ctx, db, *change.MaxSize)
@@ -257,19 +300,18 @@ func (a admin) configure(r *http.Request) (int, any, error) {
 }
 
 func (a admin) drain(r *http.Request) (int, any, error) {
-	if err := a.checkDeadline(r); err != nil {
-		return 0, nil, err
-	}
 	name := r.PathValue("node")
 	return http.StatusOK, named{name}, a.cluster.Drain(r.Context(), name)
 }
 
 func (a admin) confirm(r *http.Request) (int, any, error) {
-	if err := a.checkDeadline(r); err != nil {
-		return 0, nil, err
-	}
 	name := r.PathValue("node")
-	return http.StatusOK, named{name}, a.cluster.ConfirmDisk(r.Context(), name, r.URL.Query().Get("accept_data_loss") == "true")
+	return http.StatusOK, named{name}, a.cluster.ConfirmDisk(r.Context(), name, asks(r, "accept_data_loss"))
+}
+
+func (a admin) confirmStarting(r *http.Request) (int, any, error) {
+	nodes, err := a.cluster.ConfirmStarting(r.Context(), asks(r, "accept_data_loss"))
+	return http.StatusOK, map[string]any{"nodes": nodes}, err
 }
 
 func (a admin) nodes(r *http.Request) (int, any, error) {

@@ -30,8 +30,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/activity"
+	"github.com/flotilla-db/flotilla/internal/cluster/feeds"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/shutdown"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/logging"
@@ -49,12 +51,19 @@ type Options struct {
 	Cluster Cluster
 	Secret  *auth.Secret // nil on an insecure cluster
 	Ready   func() bool  // whether the node can serve or forward; nil means always
+	// Unfit, if set, says why a node that could serve had better be spared just now, or returns nil.
+	Unfit func() error
+	// Quiet, if set, reports whether the node has few clients just now.
+	Quiet func() bool
 
 	// Backup may be nil, and then has no endpoints.
 	Backup *restore.Backup
 	// Usage and Activity may both be nil, likewise.
 	Usage    *usage.Ledger
 	Activity *activity.Monitor
+	// Feeds and Shutdown may be nil, likewise.
+	Feeds    *feeds.Feeds
+	Shutdown *shutdown.Shutdown
 	// Routes are further administrative endpoints, by http.ServeMux pattern.
 	Routes map[string]Endpoint
 	// Console serves / and /console/, to anyone.
@@ -101,15 +110,18 @@ const (
 
 // Server serves one client port.
 type Server struct {
-	o          Options
-	controller *admission.Controller
-	sockets    *socket.Server
-	tracker    *workaround.Tracker
-	mux        *http.ServeMux // all but /db/
-	http       *http.Server
-	tls        *tls.Config // nil without a certificate
-	browsers   *browserPolicy
-	draining   atomic.Bool
+	o           Options
+	controller  *admission.Controller
+	sockets     *socket.Server
+	tracker     *workaround.Tracker
+	mux         *http.ServeMux // all but /db/
+	http        *http.Server
+	tls         *tls.Config // nil without a certificate
+	browsers    *browserPolicy
+	feedReaders feedReaders
+	draining    atomic.Bool
+	closing     context.Context // ends the requests that only wait
+	close       context.CancelFunc
 
 	mu       sync.Mutex
 	fastPath *fastpath.Listener // nil until Serve
@@ -121,6 +133,7 @@ func New(o Options) (*Server, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.MaxConnections = cmp.Or(o.MaxConnections, connectionLimit(machine.Descriptors(), machine.Memory()))
 	s := &Server{o: o, browsers: newBrowserPolicy(o.Hosts)}
+	s.closing, s.close = context.WithCancel(context.Background())
 	if o.CertFile != "" || o.KeyFile != "" {
 		cert, err := loadCertificate(o.CertFile, o.KeyFile, o.Logger)
 		if err != nil {
@@ -138,7 +151,7 @@ func New(o Options) (*Server, error) {
 	}
 	s.serveSpool()
 	s.controller = admission.New(admission.Options{
-		Fetch: s.fetchSpooled, Router: o.Router, Cluster: o.Cluster, Verifier: verifier, Audit: o.Audit,
+		Fetch: s.fetchSpooled, Router: o.Router, Cluster: o.Cluster, Verifier: verifier, Audit: o.Audit, Logger: o.Logger,
 		MaxBody: o.MaxBody, Budget: o.Budget, Memory: machine.Account, Registerer: o.Registerer,
 	})
 	s.tracker = workaround.New(workaround.Options{
@@ -225,6 +238,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	case <-time.After(cmp.Or(s.o.DrainDelay, defaultDrainDelay)):
 	case <-ctx.Done():
 	}
+	s.close()
 	sockets := make(chan error, 1)
 	go func() { sockets <- s.sockets.Shutdown(ctx) }()
 	s.tracker.Drain(ctx)

@@ -4,16 +4,67 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"net"
 	"net/http"
 	"regexp"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/auth"
 )
 
-// isAct tells a request that changes something, or takes tenants' data out, from one that only looks.
+// isAct tells a request that changes something, or takes tenants' data out, from one that only looks. Reads of the
+// change feed count as looks, but see [feedReaders].
 func isAct(r *http.Request) bool {
-	return !strings.HasPrefix(r.Pattern, "GET ") || len(scopesFor(r.Pattern)) == 0
+	return !strings.HasPrefix(r.Pattern, "GET ") || len(scopesFor(r.Pattern)) == 0 || r.Pattern == exportRoute
+}
+
+// feedReaders are those whose read of a change feed is in the audit log. A consumer makes thousands a second, so a node logs
+// the first of each token, address and database, and then forgets them all once an hour.
+type feedReaders struct {
+	mu     sync.Mutex
+	logged map[feedReader]struct{}
+	since  time.Time
+}
+
+type feedReader struct {
+	token          auth.Identity
+	host, database string
+}
+
+const (
+	feedReadersLife = time.Hour
+	maxFeedReaders  = 1 << 17 // beyond which they are forgotten sooner
+)
+
+func feedReaderOf(r *http.Request) feedReader {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	return feedReader{callerOf(r).who.Token, host, databaseOf(r)}
+}
+
+// lack reports whether a request is a read that is yet to be logged.
+func (f *feedReaders) lack(r *http.Request, now time.Time) bool {
+	if r.Pattern != changesRoute {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if now.Sub(f.since) >= feedReadersLife || len(f.logged) >= maxFeedReaders {
+		f.logged, f.since = map[feedReader]struct{}{}, now
+	}
+	_, logged := f.logged[feedReaderOf(r)]
+	return !logged
+}
+
+// add follows the line of a request that they may have lacked.
+func (f *feedReaders) add(r *http.Request) {
+	if r.Pattern == changesRoute {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.logged[feedReaderOf(r)] = struct{}{}
+	}
 }
 
 // A statusWriter notes the status of an answer.
@@ -62,14 +113,17 @@ func actionOf(r *http.Request) string {
 type wishes struct {
 	Database        string      `json:"database,omitempty"`
 	Name            string      `json:"name,omitempty"`
+	Names           []string    `json:"names,omitempty"`
 	Only            []string    `json:"only,omitempty"`
 	Node            string      `json:"node,omitempty"`
 	Lost            []string    `json:"lost,omitempty"`
 	LostAreOff      bool        `json:"lost_are_off,omitempty"`
 	WithoutBackup   bool        `json:"without_backup,omitempty"`
 	WithoutDamaged  bool        `json:"without_damaged,omitempty"`
+	KeepTokens      bool        `json:"keep_tokens,omitempty"`
 	URL             string      `json:"url,omitempty"`
 	Keep            string      `json:"keep,omitempty"`
+	Tables          []string    `json:"tables,omitempty"`
 	From            string      `json:"from,omitempty"`
 	At              string      `json:"at,omitempty"`
 	BeforeMigration string      `json:"before_migration,omitempty"`

@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -16,13 +14,15 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
+	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
 // backups translates between HTTP and a node's part in the backup.
 type backups struct{ *restore.Backup }
 
 // addTo adds its endpoints, and has its say in some others.
-func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
+func (b backups) addTo(endpoints map[string]Endpoint) {
 	for pattern, serve := range map[string]Endpoint{
 		"GET /v1/backup":                        b.status,
 		"PUT /v1/backup":                        b.start,
@@ -37,13 +37,16 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 		"POST /v1/databases/{database}/restore": b.restore,
 		"GET /v1/backup/restores":               b.progress,
 	} {
-		endpoints[pattern] = a.inTime(explainGap(serve))
+		endpoints[pattern] = explainGap(serve)
 	}
 	const listing, deleting = "GET /v1/databases", "DELETE /v1/databases/{database}"
 	list := endpoints[listing]
 	endpoints[listing] = func(r *http.Request) (int, any, error) {
 		if !asks(r, "deleted") {
 			return list(r)
+		}
+		if err := without(r, "deleted", "after", "limit", "state", "node", "sort", "from", "to", "partial"); err != nil {
+			return 0, nil, err
 		}
 		deleted, err := b.Deleted(r.Context())
 		return http.StatusOK, map[string]any{"databases": deleted, "next": ""}, err
@@ -54,23 +57,23 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 		}
 		return command(b.Delete)(r)
 	}
-	for _, pattern := range []string{
-		"DELETE /v1/tokens/{id}", "POST /v1/databases/{database}/revoke", "POST /v1/databases/{database}/suspend",
-	} {
+	const revoking = "POST /v1/databases/{database}/revoke"
+	endpoints[revoking] = b.repeatable(endpoints[revoking], tenants.ErrRevokedSince)
+	for _, pattern := range []string{"DELETE /v1/tokens/{id}", revoking, "POST /v1/databases/{database}/suspend"} {
 		if serve := endpoints[pattern]; serve != nil {
-			endpoints[pattern] = thenSave(serve, b.accessSaved)
+			endpoints[pattern] = mustSave(serve, b.saveAccess)
 		}
 	}
 }
 
-// accessSaved is for requests that take access away.
-func (b backups) accessSaved(r *http.Request) error {
-	untold := b.OutdateFormer(r.Context())
-	return cmp.Or(b.save(r, r.PathValue("database")), untold)
+// saveAccess is for requests that take access away.
+func (b backups) saveAccess(r *http.Request) error {
+	unmarked := b.OutdateFormer(r.Context())
+	return cmp.Or(b.save(r, r.PathValue("database")), unmarked)
 }
 
 func (b backups) save(r *http.Request, name string) error {
-	if b.AwaitSaved(r.Context(), name) {
+	if b.AwaitSettings(r.Context(), name) {
 		return nil
 	}
 	return errors.New("not in the backup yet, so a recovery would undo it until `flotilla backup status` is ok again")
@@ -79,35 +82,62 @@ func (b backups) save(r *http.Request, name string) error {
 // saveCatalog has its say in an endpoint of the migrations, if that decides where one runs. A submission is left to
 // the next list, since a folder would otherwise have all of them saved again for each file.
 func (b backups) saveCatalog(pattern string, serve Endpoint) Endpoint {
-	if b.Backup == nil || !slices.Contains([]string{
-		"POST /v1/migrations/{name}/resume", "DELETE /v1/migrations/{name}",
-		"PUT /v1/databases/{database}/hold", "DELETE /v1/databases/{database}/hold",
-	}, pattern) {
+	if b.Backup == nil {
 		return serve
 	}
-	return thenSave(serve, func(r *http.Request) error { return b.save(r, "") })
+	save := func(r *http.Request) error { return b.save(r, "") }
+	switch pattern {
+	case "DELETE /v1/migrations/{name}", "POST /v1/migrations/retire":
+		return mustSave(serve, save)
+	case "PUT /v1/databases/{database}/hold":
+		return mustSave(b.repeatable(serve, migrate.ErrHeldSince), save)
+	case "POST /v1/migrations/{name}/resume", "DELETE /v1/databases/{database}/hold":
+		return warnUnlessSaved(serve, save)
+	}
+	return serve
 }
 
-// thenSave is for requests that a recovery must not undo. It answers once the change is saved, or else with a warning.
-func thenSave(serve Endpoint, save func(*http.Request) error) Endpoint {
+// mustSave is for requests that forbid something, which a recovery must not undo. They succeed only once they are saved.
+func mustSave(serve Endpoint, save func(*http.Request) error) Endpoint {
 	return func(r *http.Request) (int, any, error) {
 		status, answer, err := serve(r)
-		var unsaved error
-		if err == nil || errors.Is(err, cluster.ErrUnknown) { // it may be in force
-			unsaved = save(r)
-		}
-		if unsaved == nil || err != nil {
+		if err != nil && !errors.Is(err, cluster.ErrUnknown) { // or else it may be in force
 			return status, answer, err
+		}
+		if unsaved := save(r); err == nil && unsaved != nil {
+			err = fmt.Errorf("%w: this is in force, but %v; repeat the request until it succeeds", cluster.ErrUnknown, unsaved)
+		}
+		return status, answer, err
+	}
+}
+
+// repeatable lets a request succeed that is refused as done already, while there is an archive to tell. It may be the repeat
+// of one that was not saved, and either way what it means is in force.
+func (b backups) repeatable(serve Endpoint, done error) Endpoint {
+	return func(r *http.Request) (int, any, error) {
+		status, answer, err := serve(r)
+		if errors.Is(err, done) && (b.View().Backup.Archive != "" || len(b.View().Former) > 0) {
+			err = nil
+		}
+		return status, answer, err
+	}
+}
+
+// warnUnlessSaved is for requests that allow something again. A recovery that undoes one does no harm.
+func warnUnlessSaved(serve Endpoint, save func(*http.Request) error) Endpoint {
+	return func(r *http.Request) (int, any, error) {
+		status, answer, err := serve(r)
+		if err != nil {
+			return status, answer, err
+		}
+		unsaved := save(r)
+		if unsaved == nil {
+			return status, answer, nil
 		}
 		fields := map[string]any{"warning": "this is in force, but " + unsaved.Error()}
 		text, err := json.Marshal(answer)
 		return status, fields, errors.Join(err, json.Unmarshal(text, &fields))
 	}
-}
-
-func asks(r *http.Request, flag string) bool {
-	params := r.URL.Query()
-	return params.Has(flag) && params.Get(flag) != "0" && params.Get(flag) != "false"
 }
 
 // explainGap answers NOT_RESTORABLE, with the nearest points as fields too.
@@ -126,16 +156,6 @@ func explainGap(serve Endpoint) Endpoint {
 	}
 }
 
-// decodeStrictly takes an empty body for an empty object. A misspelt "at" must not pass for the latest state.
-func decodeStrictly(r *http.Request, into any) error {
-	decoder := json.NewDecoder(r.Body)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil && err != io.EOF {
-		return fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err)
-	}
-	return nil
-}
-
 func (b backups) status(r *http.Request) (int, any, error) {
 	if err := b.Check(); err != nil {
 		return 0, nil, err
@@ -143,9 +163,14 @@ func (b backups) status(r *http.Request) (int, any, error) {
 	return http.StatusOK, b.Status(r.Context()), nil
 }
 
+type backupStart struct {
+	URL  string `json:"url"`
+	Keep string `json:"keep"`
+}
+
 func (b backups) start(r *http.Request) (int, any, error) {
-	var q struct{ URL, Keep string }
-	if err := decodeStrictly(r, &q); err != nil {
+	var q backupStart
+	if err := decode(r, &q); err != nil {
 		return 0, nil, err
 	}
 	keep, err := time.ParseDuration(q.Keep)
@@ -199,15 +224,15 @@ func (b backups) erase(r *http.Request) (int, any, error) {
 	if packs > 0 {
 		status = http.StatusAccepted
 	}
-	return status, map[string]any{"erased": packs == 0, "packs": packs}, err
+	return status, map[string]any{"erased": packs == 0, "packs": packs, "not_erased": restore.NotErased}, err
 }
 
 func (b backups) recover(r *http.Request) (int, any, error) {
-	var q struct{ From, At string }
-	if err := decodeStrictly(r, &q); err != nil {
+	var q restore.Request
+	if err := decode(r, &q); err != nil {
 		return 0, nil, err
 	}
-	recovery, err := b.Recover(r.Context(), q.From, q.At)
+	recovery, err := b.Recover(r.Context(), q)
 	return http.StatusAccepted, recovery, err
 }
 
@@ -224,7 +249,7 @@ func (b backups) history(r *http.Request) (int, any, error) {
 func (b backups) fork(r *http.Request) (int, any, error) {
 	db, err := refOf(r)
 	c := restore.Copy{SourceID: db.ID}
-	if err = cmp.Or(err, decodeStrictly(r, &c)); err != nil {
+	if err = cmp.Or(err, decode(r, &c)); err != nil {
 		return 0, nil, err
 	}
 	restored, err := b.Fork(r.Context(), r.PathValue("database"), c)
@@ -239,7 +264,7 @@ func (b backups) progress(r *http.Request) (int, any, error) {
 func (b backups) restore(r *http.Request) (int, any, error) {
 	db, err := refOf(r)
 	c := restore.Rewind{Copy: restore.Copy{SourceID: db.ID}}
-	if err = cmp.Or(err, decodeStrictly(r, &c)); err != nil {
+	if err = cmp.Or(err, decode(r, &c)); err != nil {
 		return 0, nil, err
 	}
 	if name := r.PathValue("database"); c.Name == "" {

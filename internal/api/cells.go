@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -22,21 +21,29 @@ func (a admin) cells(*http.Request) (int, any, error) {
 	return http.StatusOK, map[string]any{"cells": cells}, err
 }
 
+type cellWeight struct {
+	Weight *float64 `json:"weight"`
+}
+
 func (a admin) weigh(r *http.Request) (int, any, error) {
 	cell, err := strconv.Atoi(r.PathValue("cell"))
 	if err != nil {
 		return 0, nil, fmt.Errorf("%w cell: it is a number", cluster.ErrInvalid)
 	}
-	var q struct{ Weight *float64 }
-	if json.NewDecoder(r.Body).Decode(&q) != nil || q.Weight == nil {
+	var q cellWeight
+	if decode(r, &q) != nil || q.Weight == nil {
 		return 0, nil, fmt.Errorf(`%w: send {"weight": NUMBER}, or 1 for the default`, cluster.ErrInvalid)
 	}
 	return http.StatusOK, map[string]any{"cell": cell, "weight": q.Weight}, a.cluster.WeighCell(r.Context(), cell, *q.Weight)
 }
 
+type destination struct {
+	Cell *int `json:"cell"`
+}
+
 func (a admin) move(r *http.Request) (int, any, error) {
-	var q struct{ Cell *int }
-	if json.NewDecoder(r.Body).Decode(&q) != nil || q.Cell == nil || *q.Cell < 0 {
+	var q destination
+	if decode(r, &q) != nil || q.Cell == nil || *q.Cell < 0 {
 		return 0, nil, fmt.Errorf(`%w: send {"cell": NUMBER}, or 0 to leave it to the cluster`, cluster.ErrInvalid)
 	}
 	name := r.PathValue("name")

@@ -51,8 +51,8 @@ func (s *Server) streamCursor(w, last http.ResponseWriter, r *http.Request, gran
 	w.Header()["Content-Type"] = contentTypeJSON
 	// HTTP/1.0, in which nginx asks by default, has no chunks. Without a length any end would be taken for that of the
 	// rows, since some clients do not miss the end of a step.
-	if size, known := hrana.ExpandedSize(body); known && !r.ProtoAtLeast(1, 1) {
-		w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	if !r.ProtoAtLeast(1, 1) {
+		w.Header().Set("Content-Length", strconv.FormatInt(hrana.ExpandedSize(body), 10))
 	}
 	out := bufio.NewWriterSize(&transfer{w: w}, 64<<10)
 	line := entries.Next()

@@ -17,16 +17,7 @@ func (a admin) issueDeadline(*http.Request) (int, any, error) {
 	}, nil
 }
 
-// checkDeadline is to be called once the body has been read, since that too can be late.
-func (a admin) checkDeadline(r *http.Request) error {
-	query := r.URL.Query()
-	if !query.Has("deadline") {
-		return nil
-	}
-	return a.cluster.CheckDeadline(r.Context(), query.Get("deadline"))
-}
-
-// inTime gives a deadline to an endpoint that knows of none.
+// inTime refuses a request whose deadline has passed. Its body must have been read, since that too can be late.
 func (a admin) inTime(serve Endpoint) Endpoint {
 	return func(r *http.Request) (int, any, error) {
 		if err := a.checkDeadline(r); err != nil {
@@ -34,4 +25,22 @@ func (a admin) inTime(serve Endpoint) Endpoint {
 		}
 		return serve(r)
 	}
+}
+
+// byDeadline is inTime for a handler that writes its own answer.
+func (a admin) byDeadline(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := a.checkDeadline(r); err != nil {
+			fail(w, r, problemOf(err))
+			return
+		}
+		next(w, r)
+	}
+}
+
+func (a admin) checkDeadline(r *http.Request) error {
+	if query := r.URL.Query(); query.Has("deadline") {
+		return a.cluster.CheckDeadline(r.Context(), query.Get("deadline"))
+	}
+	return nil
 }

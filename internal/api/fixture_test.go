@@ -163,7 +163,7 @@ func newSecret(t *testing.T) (*auth.Secret, func(auth.Claims) string) {
 	secret, err := auth.LoadSecret(path)
 	check(t, err)
 	return secret, func(c auth.Claims) string {
-		if !c.Admin {
+		if c.Database != "" {
 			c.Epoch = 1
 		}
 		token, err := secret.Sign(c, time.Hour)

@@ -8,11 +8,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
-	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // A browser sends a POST again, unknown to its page, if a connection that it has used before closes without an answer.
-// Deno does too. So a write of theirs outside a transaction that has no Idempotency-Key is redirected to a URL with one.
+// Deno does too, and so does Go if a proxy tells it in HTTP/2 that a call was not processed. So a write of theirs outside
+// a transaction that has no Idempotency-Key is redirected to a URL with one.
 
 const keyParameter = "idempotency_key"
 
@@ -36,17 +36,17 @@ func ofUnseenRepeat(r *http.Request, p *admission.Problem) *admission.Problem {
 }
 
 func repeatsUnasked(r *http.Request) bool {
-	agent := r.UserAgent()
-	return r.Header["Origin"] != nil && strings.HasPrefix(agent, "Mozilla/") || strings.HasPrefix(agent, workaround.DenoAgent)
+	agent, client := r.UserAgent(), workaround.Named([]byte(r.Header.Get(workaround.VersionHeader)))
+	return r.Header["Origin"] != nil && strings.HasPrefix(agent, "Mozilla/") || workaround.RepeatsUnasked(client, []byte(agent))
 }
 
 // redirectToKey reports whether it has answered the call so.
 func (s *Server) redirectToKey(w http.ResponseWriter, r *http.Request, x *admission.Exchange) bool {
-	if x.Key != "" || x.Grant.ReadOnly() || !repeatsUnasked(r) {
+	if x.Key != "" || x.OwnClient || x.Grant.ReadOnly() || !repeatsUnasked(r) {
 		return false
 	}
 	intent := (&database.Call{Kind: x.Kind, Body: x.Body}).Intent()
-	if !intent.MayChange || !intent.IsWholeStream && !(intent.StandsAlone && s.o.Cluster.Allows(format.Third)) {
+	if !intent.MayChange || !intent.IsWholeStream && !intent.StandsAlone {
 		return false
 	}
 	w.Header().Set("Location", "?"+keyParameter+"="+rand.Text()) // which holds behind any proxy

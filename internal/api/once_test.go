@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
@@ -22,17 +23,23 @@ func TestWhatABrowserMayHaveRepeatedIsNotToldThatItNeverRan(t *testing.T) {
 	}
 }
 
-func TestAWriteOfDenosIsRedirectedToAKey(t *testing.T) {
+func TestAWriteThatItsRuntimeMayRepeatIsRedirectedToAKey(t *testing.T) {
+	const goDriver = "libsql-remote-go-1"
 	keys := make(chan string, 1)
 	f := start(t, Options{Router: routerFunc(func(_ string, c database.Call) database.Reply {
 		keys <- c.Key
 		return database.Reply{Status: database.NotApplied}
 	})})
 	for _, c := range []struct {
-		agent, sql string
-		keyed      bool
-	}{{"Deno/2.9.11", "DELETE FROM t", true}, {"Deno/2.9.11", "SELECT 1", false}, {"node", "DELETE FROM t", false}} {
-		f.do("POST /db/acme/v2/pipeline", text(`{"requests":[{"type":"sequence","sql":"`+c.sql+`"},{"type":"close"}]}`), "User-Agent", c.agent)
+		version, agent, sql string
+		keyed               bool
+	}{
+		{"", "Deno/2.9.11", "DELETE FROM t", true}, {"", "Deno/2.9.11", "SELECT 1", false}, {"", "node", "DELETE FROM t", false},
+		{goDriver, "Go-http-client/2.0", "DELETE FROM t", true}, {goDriver, "Go-http-client/2.0", "SELECT 1", false},
+		{goDriver, "ledger/1.0", "DELETE FROM t", true}, {goDriver, "Go-http-client/1.1", "DELETE FROM t", false},
+	} {
+		f.do("POST /db/acme/v2/pipeline", text(`{"requests":[{"type":"sequence","sql":"`+c.sql+`"},{"type":"close"}]}`),
+			"User-Agent", c.agent, workaround.VersionHeader, c.version)
 		if key := <-keys; database.IsStreamKey(key) != c.keyed {
 			t.Errorf("%s, %s: its key is %q", c.agent, c.sql, key)
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
-	"github.com/flotilla-db/flotilla/internal/format"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -20,7 +20,7 @@ func TestASocketTellsTheLeaderOfARefusedBegin(t *testing.T) {
 				return database.Reply{Status: status}
 			}
 			if p := new(hrana.Pipeline); bytes.Contains(c.Body, []byte("INSERT")) && p.Decode(c.Body) == nil {
-				believed <- database.InTransaction(p.Baton)
+				believed <- stream.InTransaction(p.Baton)
 			}
 			return leader.call(name, c)
 		})})
@@ -39,33 +39,6 @@ func TestASocketTellsTheLeaderOfARefusedBegin(t *testing.T) {
 				t.Errorf("after %v, a write would commit behind %s", status, begin)
 			}
 		}
-	}
-}
-
-type oldCluster struct{ fakeCluster }
-
-func (*oldCluster) Allows(format.Version) bool { return false }
-
-func TestASocketRefusesTheBeginThatAnOldLeaderWouldTakeInVain(t *testing.T) {
-	leader := echoLeader{make(chan struct{}, 10), make(chan struct{})}
-	s := start(t, Options{Router: routerFunc(leader.call), Cluster: new(oldCluster)}).dial(leader)
-	s.write(`{"type":"hello","jwt":null}`)
-	s.send(`"open_stream","stream_id":1`)
-	begin := s.send(`"execute","stream_id":1,"stmt":{"sql":"BEGIN"}`)
-	s.send(`"close_stream","stream_id":1`)
-	s.await(begin, database.ErrBeginsInVain.Code)
-}
-
-func TestAnOldLeaderGetsTheServerlessClientsNextBeginOnANewStream(t *testing.T) {
-	calls := make(chan string, 10)
-	f := start(t, Options{Cluster: new(oldCluster), Router: routerFunc(func(name string, c database.Call) database.Reply {
-		calls <- string(c.Body)
-		return answerOK(name, c)
-	})})
-	f.do("POST /db/acme/stream/"+database.Unbegun+"/v3/pipeline",
-		text(`{"baton":null,"requests":[{"type":"sequence","sql":"BEGIN "},{"type":"get_autocommit"}]}`))
-	if n := len(calls); n != 2 || !strings.Contains(<-calls, `"close"`) || !strings.Contains(<-calls, `"baton":null`) {
-		t.Errorf("the leader's %d calls were not a close and a new stream", n)
 	}
 }
 

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"strings"
 
@@ -10,25 +8,14 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 )
 
-// decodeExactly refuses unknown fields. In these requests a misspelt one would change the meaning.
-func decodeExactly(r *http.Request, v any, form string) error {
-	d := json.NewDecoder(r.Body)
-	d.DisallowUnknownFields()
-	if d.Decode(v) != nil {
-		return fmt.Errorf("%w: send %s; each field may be left out", cluster.ErrInvalid, form)
-	}
-	return nil
-}
-
 // givenUp is what a rescue is to go on without.
 type givenUp struct {
-	Lost           []string
-	LostAreOff     bool `json:"lost_are_off"`
-	WithoutBackup  bool `json:"without_backup"`
-	WithoutDamaged bool `json:"without_damaged"`
+	Lost           []string `json:"lost"`
+	LostAreOff     bool     `json:"lost_are_off"`
+	WithoutBackup  bool     `json:"without_backup"`
+	WithoutDamaged bool     `json:"without_damaged"`
+	KeepTokens     bool     `json:"keep_tokens"`
 }
-
-const givenUpForm = `"lost": [NAME, ...], "lost_are_off": true, "without_backup": true, "without_damaged": true`
 
 func (g givenUp) options() (all []rescue.Option) {
 	if g.WithoutBackup {
@@ -37,25 +24,27 @@ func (g givenUp) options() (all []rescue.Option) {
 	if g.WithoutDamaged {
 		all = append(all, rescue.WithoutDamaged)
 	}
+	if g.KeepTokens {
+		all = append(all, rescue.KeepTokens)
+	}
 	if g.LostAreOff {
 		all = append(all, rescue.LostAreOff)
 	}
 	return all
 }
 
+type rescueOfOne struct {
+	Node string `json:"node"`
+	givenUp
+}
+
 func (a admin) rescue(r *http.Request) (int, any, error) {
-	var q struct {
-		Node string
-		givenUp
-	}
-	if err := decodeExactly(r, &q, `{"node": NAME, `+givenUpForm+`}`); err != nil {
+	var q rescueOfOne
+	if err := decode(r, &q); err != nil {
 		return 0, nil, err
 	}
 	db, err := cluster.ParseRef(r.PathValue("name"), r.URL.RawQuery)
 	if err != nil {
-		return 0, nil, err
-	}
-	if err := a.checkDeadline(r); err != nil {
 		return 0, nil, err
 	}
 	o, err := a.cluster.Rescue(r.Context(), db, q.Node, q.Lost, q.options()...)
@@ -65,15 +54,14 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 	return http.StatusOK, o, err
 }
 
+type rescueOfAll struct {
+	After string `json:"after"`
+	givenUp
+}
+
 func (a admin) rescueAll(r *http.Request) (int, any, error) {
-	var q struct {
-		After string
-		givenUp
-	}
-	if err := decodeExactly(r, &q, `{"after": NEXT, `+givenUpForm+`}`); err != nil {
-		return 0, nil, err
-	}
-	if err := a.checkDeadline(r); err != nil {
+	var q rescueOfAll
+	if err := decode(r, &q); err != nil {
 		return 0, nil, err
 	}
 	page, err := a.cluster.RescueAll(r.Context(), q.After, q.Lost, q.options()...)
@@ -84,13 +72,10 @@ func (a admin) rescueAll(r *http.Request) (int, any, error) {
 }
 
 func (a admin) remove(r *http.Request) (int, any, error) {
-	if err := a.checkDeadline(r); err != nil {
-		return 0, nil, err
-	}
 	name := r.PathValue("node")
 	lost := strings.FieldsFunc(r.URL.Query().Get("lost"), func(c rune) bool { return c == ',' })
-	without := givenUp{LostAreOff: r.URL.Query().Get("lost_are_off") == "true"}
-	if err := a.cluster.Remove(r.Context(), name, lost, without.options()...); err != nil {
+	given := givenUp{LostAreOff: asks(r, "lost_are_off")}
+	if err := a.cluster.Remove(r.Context(), name, lost, given.options()...); err != nil {
 		return 0, nil, err
 	}
 	return http.StatusOK, cluster.RescueOutcome{Name: name, Warning: a.cluster.Unfenced(r.Context(), lost)}, nil
@@ -103,6 +88,6 @@ func (a admin) setAside(r *http.Request) (int, any, error) {
 
 func (a admin) purge(r *http.Request) (int, any, error) {
 	node, id := r.PathValue("node"), r.PathValue("id")
-	err := a.cluster.Purge(r.Context(), node, id, r.URL.Query().Get("last") == "true")
+	err := a.cluster.Purge(r.Context(), node, id, asks(r, "last"))
 	return http.StatusOK, map[string]string{"node": node, "id": id}, err
 }

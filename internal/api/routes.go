@@ -15,6 +15,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
 // Endpoint answers an administrative request, whose token has been checked and whose body is
@@ -23,6 +24,8 @@ type Endpoint = func(r *http.Request) (status int, body any, err error)
 
 // maxAdminBody bounds the JSON of an administrative request. The largest are migrations.
 const maxAdminBody = 8 << 20
+
+const exportRoute = "GET /v1/databases/{database}/export"
 
 func (s *Server) routes() *http.ServeMux {
 	mux := http.NewServeMux()
@@ -44,31 +47,48 @@ func (s *Server) routes() *http.ServeMux {
 // administration returns the routes that need a token, by pattern.
 func (s *Server) administration() map[string]http.Handler {
 	handlers := map[string]http.Handler{}
-	guard := func(pattern string, h http.HandlerFunc) { handlers[pattern] = s.guarded(h) }
+	guard := func(pattern string, h http.HandlerFunc) {
+		handlers[pattern] = s.guarded(routeOptions[pattern].withQuery(h))
+	}
 	a := admin{cluster: s.o.Cluster, scheme: "http"}
 	if s.o.CertFile != "" {
 		a.scheme = "https"
 	}
 	guard("PUT /v1/databases/{database}", inForce(a.create)) // the cluster has queues for these
-	guard("GET /v1/databases/{database}/export", throttle(inForce(a.export)))
-	guard("POST /v1/databases/{database}/tokens", throttle(serveJSON(s.issueToken)))
-	guard("POST /v1/tokens", throttle(serveJSON(s.createToken)))
+	guard(exportRoute, throttle(withBody(routeOptions[exportRoute], a.export)))
 	endpoints := a.endpoints()
 	if s.o.Usage != nil {
-		usageRoutes{s, a.list}.addTo(endpoints, a)
+		usageRoutes{s, a.list}.addTo(endpoints)
 	}
+	endpoints["POST /v1/databases/{database}/tokens"] = s.issueToken
+	endpoints["POST /v1/tokens"] = s.createToken
 	endpoints["DELETE /v1/tokens/{id}"] = s.revokeToken
 	if s.o.Backup != nil {
-		backups{s.o.Backup}.addTo(endpoints, a)
+		backups{s.o.Backup}.addTo(endpoints)
 	}
-	for pattern, endpoint := range endpoints {
-		guard(pattern, throttle(serveJSON(endpoint)))
+	if s.o.Feeds != nil {
+		f := feedRoutes{s.o.Feeds, s.closing}
+		f.addTo(endpoints)
+		guard(changesRoute, withBody(routeOptions[changesRoute], f.changes))
+		guard(changedRoute, serveJSON(routeOptions[changedRoute], f.changed))
 	}
 	for pattern, endpoint := range s.o.Routes {
-		guard(pattern, throttle(serveJSON(a.inTime(backups{s.o.Backup}.saveCatalog(pattern, endpoint)))))
+		endpoints[pattern] = backups{s.o.Backup}.saveCatalog(pattern, endpoint)
+	}
+	for pattern, endpoint := range endpoints {
+		o := routeOptions[pattern]
+		o.texts += " deadline"
+		more := 0
+		if pattern == "DELETE /v1/databases/{database}" && s.o.Quiet != nil {
+			more = quietDeletions
+		}
+		handlers[pattern] = s.guarded(o.withQuery(throttleUnlessQuiet(serveJSON(o, a.inTime(endpoint)), more, s.o.Quiet)))
+	}
+	if s.o.Shutdown != nil {
+		guard(stopRoute, withBody(routeOptions[stopRoute], a.byDeadline(s.stopCluster)))
 	}
 	if s.o.Gatherer != nil {
-		guard("GET /metrics", inForce(promhttp.HandlerFor(s.o.Gatherer, promhttp.HandlerOpts{}).ServeHTTP))
+		guard("GET /metrics", inForce(a.byDeadline(promhttp.HandlerFor(s.o.Gatherer, promhttp.HandlerOpts{}).ServeHTTP)))
 	}
 	guard("GET /debug/pprof/", inForce(pprof.Index))
 	guard("GET /debug/pprof/profile", inForce(pprof.Profile))
@@ -77,13 +97,20 @@ func (s *Server) administration() map[string]http.Handler {
 }
 
 func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
+	var unfit error
+	if s.o.Unfit != nil {
+		unfit = s.o.Unfit()
+	}
 	switch {
 	case s.draining.Load():
 		fail(w, r, admission.NotApplied.Because("this node is shutting down; use another"))
 	case s.o.Ready != nil && !s.o.Ready():
 		why := cmp.Or(s.o.Cluster.Joined(), errors.New("this node does not reach half of its cell; use another"))
 		fail(w, r, admission.NotApplied.Because("%s", outcomeLabels.Replace(why.Error())))
+	case unfit != nil:
+		fail(w, r, admission.NotApplied.Because("%v; use another", unfit))
 	default:
+		s.nameCluster(w)
 		respond(w, http.StatusOK, []byte(`{"status":"ready"}`))
 	}
 }
@@ -108,18 +135,22 @@ func (s *Server) serveUnknown(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// serveJSON reads the whole body first. Its sender decides when that comes, and what it says.
-func serveJSON(endpoint Endpoint) http.HandlerFunc {
-	serve := inForce(func(w http.ResponseWriter, r *http.Request) {
+func serveJSON(o options, endpoint Endpoint) http.HandlerFunc {
+	return withBody(o, func(w http.ResponseWriter, r *http.Request) {
 		status, body, err := endpoint(r)
 		finish(w, r, status, body, err)
 	})
+}
+
+// withBody reads the whole body first. Its sender decides when that comes, and what it says.
+func withBody(o options, next http.HandlerFunc) http.HandlerFunc {
+	serve := inForce(next)
 	return func(w http.ResponseWriter, r *http.Request) {
 		var body []byte
 		var err error
 		if r.ContentLength > maxAdminBody {
 			err = &http.MaxBytesError{Limit: maxAdminBody}
-		} else if isAct(r) {
+		} else if isAct(r) || r.ContentLength != 0 {
 			body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBody))
 		}
 		if err != nil {
@@ -127,6 +158,10 @@ func serveJSON(endpoint Endpoint) http.HandlerFunc {
 			return
 		}
 		auditBody(r, body)
+		if err := o.checkBody(body); err != nil {
+			fail(w, r, problemOf(err))
+			return
+		}
 		whole := *r
 		whole.Body = io.NopCloser(bytes.NewReader(body))
 		serve(w, &whole)
@@ -163,6 +198,8 @@ func problemOf(err error) *admission.Problem {
 		return admission.NotFound.Because("%s; check the name", text)
 	case errors.Is(err, cluster.ErrExists):
 		return admission.Exists.Because("%s; choose another name, or delete it first", text)
+	case errors.Is(err, migrate.ErrFailed):
+		return admission.MigrationFailed.Because("%s", text)
 	case errors.Is(err, cluster.ErrFounded):
 		return admission.Exists.Because("%s", text)
 	case errors.Is(err, cluster.ErrInvalid):

@@ -11,8 +11,10 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/api/fastpath"
+	"github.com/flotilla-db/flotilla/internal/api/stateless"
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -35,8 +37,12 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 		s.serveCall(w, r, name, urlBaton, database.PipelineV3)
 	case endpoint == "v3/cursor":
 		s.serveCall(w, r, name, urlBaton, database.Cursor)
-	case endpoint == "v2" || endpoint == "v3":
+	case endpoint == "v1" || endpoint == "v2" || endpoint == "v3":
 		serveVersion(w, r, name)
+	case endpoint == "changes":
+		s.mux.ServeHTTP(w, r)
+	case endpoint == "nodes":
+		s.serveAddresses(w, r, name)
 	case endpoint == "" && isUpgrade(r):
 		trust(r, false)    // until its hello
 		nodesTurn(r, name) // sockets have a share of their own
@@ -45,8 +51,10 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 		}
 	case isHranaPath(path):
 		fail(w, r, lostName())
+	case stateless.Endpoints[endpoint].Read != nil:
+		s.serveStateless(w, r, name, stateless.Endpoints[endpoint])
 	default:
-		fail(w, r, admission.NotFound.Because("a database answers POST v2/pipeline, v3/pipeline and "+
+		fail(w, r, admission.NotFound.Because("a database answers POST to its URL, v1/execute, v1/batch, v2/pipeline, v3/pipeline and "+
 			"v3/cursor in JSON, and WebSocket with hrana2 or hrana3"))
 	}
 }
@@ -74,9 +82,10 @@ func (s *Server) serveCall(
 		trust(r, true) // the leader is asked about the token before such a body is read
 	}
 	body, hold, p := s.controller.ReadBody(grant, r.Body, r.ContentLength)
-	x := &admission.Exchange{Grant: grant, Kind: kind, Key: keyOf(r), Body: body}
+	x := &admission.Exchange{Grant: grant, Kind: kind, Key: keyOf(r), Body: body, OwnClient: admission.IsOwnClient(r.Header)}
+	x.RequestID, x.Traced = r.Header.Get(admission.RequestIDHeader), r.Header.Get(admission.TraceHeader) != ""
 	var response admission.Response
-	var client database.Client
+	var client stock.Client
 	visit := workaround.Visit{Request: r, URLBaton: urlBaton, Exchange: x}
 	switch trust(r, p == nil); {
 	case p == nil && urlBaton == "" && s.redirectToKey(w, r, x):
@@ -107,8 +116,8 @@ func (s *Server) serveCall(
 		w.Header().Set("Connection", "close")
 	}
 	defer response.Hold.Release()
-	if response.Leader != "" {
-		w.Header()["Flotilla-Leader"] = []string{response.Leader}
+	for name, value := range response.Headers {
+		w.Header()[name] = []string{value}
 	}
 	if response.Problem != nil {
 		trust(r, false) // the token may be revoked, or its database gone
@@ -217,7 +226,7 @@ func serveVersion(w http.ResponseWriter, r *http.Request, name string) {
 func allowOrigin(w http.ResponseWriter, r *http.Request) (answered bool) {
 	h := w.Header()
 	h.Set("Access-Control-Allow-Origin", "*")
-	h.Set("Access-Control-Expose-Headers", "Flotilla-Leader")
+	h.Set("Access-Control-Expose-Headers", "Flotilla-Leader, X-Request-Id, Server-Timing")
 	if r.Method != http.MethodOptions {
 		return false
 	}
@@ -234,7 +243,7 @@ func isUpgrade(r *http.Request) bool {
 // isHranaPath reports whether path is what a client adds to a database's URL.
 func isHranaPath(path string) bool {
 	switch path {
-	case "v2", "v3", "v2/pipeline", "v3/pipeline", "v3/cursor":
+	case "v1/execute", "v1/batch", "v2", "v3", "v2/pipeline", "v3/pipeline", "v3/cursor":
 		return true
 	}
 	return false

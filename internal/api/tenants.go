@@ -23,14 +23,14 @@ type usageRoutes struct {
 	byName Endpoint // lists databases
 }
 
-func (o usageRoutes) addTo(endpoints map[string]Endpoint, a admin) {
+func (o usageRoutes) addTo(endpoints map[string]Endpoint) {
 	endpoints["GET /v1/databases"] = o.list
 	endpoints["GET /v1/usage"] = o.allUsage
 	endpoints["GET /v1/databases/{database}/usage"] = o.usage
 	endpoints["GET /v1/queries"] = o.queries
 	endpoints["DELETE /v1/queries/{id}"] = o.cancel
-	endpoints["POST /v1/databases/{database}/suspend"] = a.inTime(o.suspend)
-	endpoints["POST /v1/databases/{database}/resume"] = a.inTime(o.setSuspension(membership.NotSuspended))
+	endpoints["POST /v1/databases/{database}/suspend"] = o.suspend
+	endpoints["POST /v1/databases/{database}/resume"] = o.setSuspension(membership.NotSuspended)
 }
 
 // limitOf returns the size of the page that a request asks for.
@@ -53,10 +53,13 @@ func (o usageRoutes) list(r *http.Request) (int, any, error) {
 	if params.Get("state") != "" || ranked && node != "" {
 		err = fmt.Errorf("%w: give only one of sort, node and state", cluster.ErrInvalid)
 	}
-	if err != nil {
+	if err = cmp.Or(err, without(r, "sort or node", "partial"), onlyByName(r)); err != nil {
 		return 0, nil, err
 	}
 	if node != "" {
+		if err := without(r, "node", "from", "to"); err != nil {
+			return 0, nil, err
+		}
 		page, err := o.o.Usage.On(r.Context(), node, params.Get("after"), limit)
 		return http.StatusOK, page, err
 	}
@@ -75,7 +78,7 @@ func (o usageRoutes) allUsage(r *http.Request) (int, any, error) {
 		limit = min(limit, defaultPage) // each has up to 90 days
 	}
 	list := o.o.Usage.List
-	if deleted, _ := strconv.ParseBool(params.Get("deleted")); deleted {
+	if asks(r, "deleted") {
 		list = o.o.Usage.Deleted
 	}
 	page, err := list(r.Context(), days, params.Get("after"), limit)
@@ -103,12 +106,14 @@ func (o usageRoutes) cancel(r *http.Request) (int, any, error) {
 	return http.StatusOK, map[string]string{"id": id}, o.o.Activity.Cancel(r.Context(), id)
 }
 
+type suspension struct {
+	WritesOnly bool `json:"writes_only"`
+}
+
 func (o usageRoutes) suspend(r *http.Request) (int, any, error) {
-	var wish struct {
-		WritesOnly bool `json:"writes_only"`
-	}
-	if err := decodeWish(r, &wish); err != nil {
-		return 0, nil, fmt.Errorf(`%w body: %v; send none, or {"writes_only": true}`, cluster.ErrInvalid, err)
+	var wish suspension
+	if err := decode(r, &wish); err != nil {
+		return 0, nil, err
 	}
 	if wish.WritesOnly {
 		return o.setSuspension(membership.WritesSuspended)(r)

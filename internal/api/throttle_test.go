@@ -26,6 +26,30 @@ func (c *slowCluster) Verify(context.Context, string) (cluster.Verification, err
 	return cluster.Verification{}, nil
 }
 
+func TestMoreTurnsBeginOnlyWhileTheNodeIsQuiet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var begun atomic.Int64
+		var busy atomic.Bool
+		serve := throttleUnlessQuiet(func(http.ResponseWriter, *http.Request) {
+			begun.Add(1)
+			time.Sleep(turnLength / 2)
+		}, quietDeletions, func() bool { return !busy.Load() })
+		var crowd sync.WaitGroup
+		defer crowd.Wait()
+		for range 200 {
+			crowd.Go(func() { serve(httptest.NewRecorder(), httptest.NewRequest("DELETE", "/", nil)) })
+		}
+		if synctest.Wait(); begun.Swap(0) != turnsAtOnce+quietDeletions {
+			t.Error("a quiet node has not used all its turns")
+		}
+		busy.Store(true)
+		time.Sleep(turnLength / 2)
+		if synctest.Wait(); begun.Load() != turnsAtOnce {
+			t.Errorf("%d calls that had queued have begun at a busy node", begun.Load())
+		}
+	})
+}
+
 func TestACrowdOfAuditorsTakesTurns(t *testing.T) {
 	for _, takes := range []time.Duration{turnLength / 10, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {

@@ -2,10 +2,8 @@ package api
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -15,6 +13,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 var errInsecure = fmt.Errorf("%w: an insecure cluster has no tokens, and asks for none", cluster.ErrRefused)
@@ -32,25 +31,38 @@ func (s *Server) revokeToken(r *http.Request) (int, any, error) {
 	return http.StatusOK, map[string]string{"id": id}, s.o.Cluster.RevokeToken(r.Context(), id)
 }
 
+type databaseToken struct {
+	TTL      lifetime `json:"ttl"`
+	ReadOnly bool     `json:"read_only"`
+	Subject  string   `json:"subject"`
+}
+
 // issueToken makes a token that is bound to a database as it is now.
 func (s *Server) issueToken(r *http.Request) (int, any, error) {
 	if s.o.Secret == nil {
 		return 0, nil, errInsecure
 	}
-	wish := struct {
-		TTL      lifetime `json:"ttl"`
-		ReadOnly bool     `json:"read_only"`
-	}{TTL: lifetime(auth.DefaultTTL)}
-	err := decodeWish(r, &wish)
+	wish := databaseToken{TTL: lifetime(auth.DefaultTTL)}
+	err := decode(r, &wish)
 	if err != nil {
-		return 0, nil, fmt.Errorf(`%w body: %v; send {"ttl": "24h", "read_only": false}`,
-			cluster.ErrInvalid, err)
+		return 0, nil, fmt.Errorf(`%w; send {"ttl": "24h", "read_only": false}`, err)
 	}
-	claims := auth.Claims{Database: r.PathValue("database"), ReadOnly: wish.ReadOnly}
+	holder, err := auth.Scoped("admin", wish.Subject) // which has the rules of subjects
+	if err != nil {
+		return 0, nil, fmt.Errorf("%w body: %w", cluster.ErrInvalid, err)
+	}
+	claims := auth.Claims{Database: r.PathValue("database"), ReadOnly: wish.ReadOnly, Subject: holder.Subject}
 	if claims.Epoch, err = s.o.Cluster.TokenEpoch(r.Context(), claims.Database); err != nil {
 		return 0, nil, err
 	}
 	return s.sign(r, claims, wish.TTL)
+}
+
+type scopedToken struct {
+	Scope   string   `json:"scope"`
+	Subject string   `json:"subject"`
+	TTL     lifetime `json:"ttl"`
+	auth.Limits
 }
 
 // createToken makes a token for a scope.
@@ -58,15 +70,16 @@ func (s *Server) createToken(r *http.Request) (int, any, error) {
 	if s.o.Secret == nil {
 		return 0, nil, errInsecure
 	}
-	wish := struct {
-		Scope   string   `json:"scope"`
-		Subject string   `json:"subject"`
-		TTL     lifetime `json:"ttl"`
-	}{TTL: lifetime(auth.DefaultTTL)}
-	var claims auth.Claims
-	err := decodeWish(r, &wish)
+	wish := scopedToken{TTL: lifetime(auth.DefaultTTL)}
+	if err := decode(r, &wish); err != nil {
+		return 0, nil, err
+	}
+	claims, err := auth.Scoped(wish.Scope, wish.Subject)
 	if err == nil {
-		claims, err = auth.Scoped(wish.Scope, wish.Subject)
+		claims, err = claims.Within(wish.Limits)
+	}
+	if claims.Scope.IsService() {
+		claims.Subject = cmp.Or(claims.Subject, string(claims.Scope))
 	}
 	if err == nil && claims.Subject == "" {
 		err = errors.New("a subject must say who will hold the token")
@@ -74,6 +87,9 @@ func (s *Server) createToken(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, fmt.Errorf(`%w body: %v; send {"scope": "metrics", "subject": "prometheus", "ttl": "90d"}`,
 			cluster.ErrInvalid, err)
+	}
+	if claims.Scope.IsService() && !s.o.Cluster.Allows(format.Fourth) {
+		return 0, nil, fmt.Errorf("%w: the scope %s needs `flotilla cluster upgrade` first", cluster.ErrRefused, claims.Scope)
 	}
 	defer annotate(r, "scope", cmp.Or(claims.Scope, "admin"), "for", claims.Subject)
 	return s.sign(r, claims, wish.TTL)
@@ -85,19 +101,12 @@ func (s *Server) sign(r *http.Request, claims auth.Claims, ttl lifetime) (int, a
 	}
 	claims.Cluster = s.o.Cluster.Issuer()
 	token, err := s.o.Secret.Issue(claims, time.Duration(ttl))
+	if err != nil {
+		return 0, nil, fmt.Errorf("%w body: %w", cluster.ErrInvalid, err)
+	}
 	id := auth.IDOf(token)
 	annotate(r, "made", id)
-	return http.StatusCreated, map[string]string{"token": token, "id": id}, err
-}
-
-// decodeWish reads a body that may be empty.
-func decodeWish(r *http.Request, wish any) error {
-	decoder := json.NewDecoder(r.Body)
-	decoder.DisallowUnknownFields() // a misspelt read_only must not yield a token that writes
-	if err := decoder.Decode(wish); err != io.EOF {
-		return err
-	}
-	return nil
+	return http.StatusCreated, map[string]string{"token": token, "id": id}, nil
 }
 
 // A lifetime is a duration that JSON gives as for parseTTL.

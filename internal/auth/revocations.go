@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,10 @@ type Revoked struct {
 	// Clusters are the ids of those whose revocations are in the list, as after a recovery. Only such a cluster's
 	// tokens can be taken, beside one's own.
 	Clusters []string `json:"clusters,omitempty"`
+	// Ended are the issuers all of whose tokens are revoked, by a rescue. It is empty before format.Fourth.
+	Ended []string `json:"ended,omitempty"`
+	// Signers are empty until a rescue has ended the tokens that were made with the secret: see signers.go.
+	Signers []Signer `json:"signers,omitempty"`
 }
 
 const (
@@ -30,12 +35,18 @@ const (
 // ErrRevoked is for a token that [Revocations.Revokes].
 var ErrRevoked = errors.New("the token has been revoked")
 
+// ErrRescued is for a token whose issuer has ended.
+var ErrRescued = errors.New("the token has been ended by a rescue of _root, which may have lost its revocation")
+
 // ErrTooManyRevoked fails [Revoked.With].
 var ErrTooManyRevoked = errors.New("20,000 tokens that have yet to expire are revoked already; end " +
 	"this one with `flotilla db revoke`, or if it is an admin token by changing the secret")
 
 // Covers reports whether r revokes all that another does.
 func (r Revoked) Covers(other Revoked) bool {
+	if len(union(r.Ended, other.Ended)) > len(r.Ended) || len(r.Signers) == 0 && len(other.Signers) > 0 {
+		return false
+	}
 	if r.Through < other.Through || slices.Equal(r.IDs, other.IDs) {
 		return r.Through >= other.Through
 	}
@@ -52,14 +63,34 @@ func (r Revoked) Union(other Revoked) Revoked {
 	slices.SortFunc(ids, func(a, b string) int {
 		return cmp.Or(cmp.Compare(expiryOf(a), expiryOf(b)), cmp.Compare(a, b))
 	})
-	clusters := slices.Concat(r.Clusters, other.Clusters)
-	slices.Sort(clusters)
-	return Revoked{slices.Compact(ids), max(r.Through, other.Through), slices.Compact(clusters)}
+	return Revoked{
+		slices.Compact(ids), max(r.Through, other.Through), union(r.Clusters, other.Clusters), union(r.Ended, other.Ended),
+		unionOfSigners(r.Signers, other.Signers),
+	}
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// Issuer returns the name under which a cluster makes tokens: its id, with a number once that has ended.
+func (r Revoked) Issuer(cluster string) string {
+	issuer := cluster
+	for n := 2; slices.Contains(r.Ended, issuer); n++ {
+		issuer = fmt.Sprint(cluster, ".", n)
+	}
+	return issuer
+}
+
+// WithAllEnded returns r with every token that a cluster has made so far, or has taken over by a recovery.
+func (r Revoked) WithAllEnded(cluster string) Revoked {
+	r.Ended = union(r.Ended, append(slices.Clip(r.Clusters), r.Issuer(cluster), unnamedIssuer))
+	return r
 }
 
 // Of returns r as the list of a cluster.
 func (r Revoked) Of(cluster string) Revoked {
-	r.Clusters = append(slices.Clip(r.Clusters), cluster)
+	r.Clusters = append(slices.Clip(r.Clusters), r.Issuer(cluster))
 	return r
 }
 
@@ -103,10 +134,11 @@ type Revocations struct {
 }
 
 type revokedSet struct {
-	digests      map[Digest]bool
-	through      int64
-	earlierAdmin bool
-	clusters     []string
+	digests         map[Digest]bool
+	through         int64
+	earlierAdmin    bool
+	clusters, ended []string
+	signers         []Signer // that have not ended
 }
 
 // SetFloor sets the least epoch of all databases, which stands in for any that is lower.
@@ -119,7 +151,8 @@ func (r *Revocations) Floor() int64 { return r.floor.Load() }
 func (r *Revocations) SetRevoked(revoked Revoked) {
 	set := &revokedSet{
 		digests: make(map[Digest]bool, 2*len(revoked.IDs)), through: revoked.Through,
-		earlierAdmin: slices.Contains(revoked.IDs, EarlierAdmin), clusters: revoked.Clusters,
+		earlierAdmin: slices.Contains(revoked.IDs, EarlierAdmin), clusters: revoked.Clusters, ended: revoked.Ended,
+		signers: revoked.goodSigners(),
 	}
 	for _, id := range revoked.IDs {
 		set.digests[digestOf(id)], set.digests[stemOf(id)] = true, true
@@ -132,13 +165,6 @@ func (r *Revocations) Revokes(t Identity) bool {
 	set := r.revoked.Load()
 	return set != nil && (set.digests[t.Digest] || set.digests[t.Stem] ||
 		t.EarlierAdmin && set.earlierAdmin || t.ExpiresAt != 0 && t.ExpiresAt <= set.through*1e6)
-}
-
-// Foreign reports whether a token's issuer is a cluster whose revocations are unknown here. A node that has no
-// cluster yet cannot tell, and has nothing to serve.
-func (r *Revocations) Foreign(issuer string) bool {
-	set := r.revoked.Load()
-	return issuer != "" && set != nil && !slices.Contains(set.clusters, issuer)
 }
 
 // Judge returns [ErrExpired] or [ErrRevoked] if a token has ended by now. Whatever a token sets off asks

@@ -29,6 +29,8 @@ func TestAScopeThatIsUnknownOrMixedGrantsNothing(t *testing.T) {
 	for _, claims := range []jwt.MapClaims{
 		{"scope": "billing"}, {"scope": "admin"}, {"scope": "metrics", "admin": true},
 		{"scope": "", "admin": true}, {"scope": "metrics", "db": "a", "epoch": 7},
+		{"admin": true, "match": "a*"}, {"admin": true, "no_ddl": true}, {"db": "a", "epoch": 7, "no_ddl": true}, {"match": "*"},
+		{"scope": "observe", "match": "a*"}, {"scope": "sql", "match": ""}, {"scope": "sql", "match": "[a"}, {"scope": "feed", "ro": true},
 	} {
 		claims["exp"] = time.Now().Add(time.Hour).Unix()
 		token := must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(s.Key(tokenPurpose)))

@@ -28,7 +28,7 @@ var (
 	ErrExpired = errors.New("the token has expired")
 )
 
-// Claims say what a token allows: one database, all of administration, or one scope of it.
+// Claims say what a token allows: one database, everything, or one scope.
 type Claims struct {
 	ID string // tells this token from all others
 	Identity
@@ -36,7 +36,9 @@ type Claims struct {
 	ReadOnly bool
 	Admin    bool
 	Scope    Scope
-	// Cluster is the id of the one that made it, or empty if any with the secret takes it.
+	Match    Pattern // the databases of a service's scope
+	NoDDL    bool    // the scope SQL may not change a schema
+	// Cluster is the id of the one that made it. For a token from the secret alone it is empty, or a [Signer].
 	Cluster string
 	Subject string // who holds it, for the audit log
 	// Epoch is the database's when the cluster made the token, which is good only while that stays
@@ -44,26 +46,46 @@ type Claims struct {
 	Epoch int64
 }
 
-func (c Claims) wellFormed() bool {
-	if c.Admin || c.Scope != "" {
-		return (c.Scope == "" || !c.Admin && c.Scope.known()) && c.Database == "" && !c.ReadOnly && c.Epoch == 0
+// unnamedIssuer stands for any cluster in the tokens that one has made before cluster version 3.
+const unnamedIssuer = "unnamed"
+
+// Issuer is the Cluster, and is empty only for a token that was made with the secret alone.
+func (c Claims) Issuer() string {
+	if c.Cluster == "" && (c.Database != "" || Issued(c.ID)) {
+		return unnamedIssuer
 	}
-	return c.Database != "" && c.Epoch > 0
+	return c.Cluster
+}
+
+func (c Claims) wellFormed() bool {
+	switch {
+	case c.Match != "" && !c.Scope.IsService(), c.NoDDL && c.Scope != SQL:
+		return false
+	case c.Database != "" || c.Epoch != 0:
+		return c.Database != "" && c.Epoch > 0 && !c.Admin && c.Scope == ""
+	case c.ReadOnly && c.Scope != SQL:
+		return false
+	case c.Admin:
+		return c.Scope == ""
+	}
+	return c.Scope.known() && c.Match.wellFormed()
 }
 
 // payload is Claims as JWT spells them. Of the registered claims it has only jti, sub, iss and exp.
 type payload struct {
 	jwt.RegisteredClaims
-	Database     string `json:"db,omitempty"`
-	ReadOnly     bool   `json:"ro,omitempty"`
-	Admin        bool   `json:"admin,omitempty"`
-	Scope        Scope  `json:"scope,omitempty"`
-	IssuedMicros int64  `json:"iat_us"` // for people; nothing is judged by it
-	Epoch        int64  `json:"epoch,omitempty"`
+	Database     string  `json:"db,omitempty"`
+	ReadOnly     bool    `json:"ro,omitempty"`
+	Admin        bool    `json:"admin,omitempty"`
+	Scope        Scope   `json:"scope,omitempty"`
+	Match        Pattern `json:"match,omitempty"`
+	NoDDL        bool    `json:"no_ddl,omitempty"`
+	IssuedMicros int64   `json:"iat_us"` // for people; nothing is judged by it
+	Epoch        int64   `json:"epoch,omitempty"`
 }
 
 // knownClaims are all that a token may have. Any other may be meant to narrow its rights.
-var knownClaims = []string{"jti", "sub", "iss", "exp", "db", "ro", "admin", "scope", "iat_us", "epoch"}
+var knownClaims = []string{"jti", "sub", "iss", "exp", "db", "ro", "admin", "scope", "match", "no_ddl", "iat_us", "epoch"}
 
 // UnmarshalJSON refuses claims that are not known, or empty.
 func (p *payload) UnmarshalJSON(text []byte) error {
@@ -79,6 +101,9 @@ func (p *payload) UnmarshalJSON(text []byte) error {
 	type plain payload
 	return json.Unmarshal(text, (*plain)(p))
 }
+
+// ErrTooLong is for claims that no [Verifier] would read.
+var ErrTooLong = errors.New("the subject and the pattern are too long for one token")
 
 // DefaultTTL is how long a token lasts unless its maker says otherwise.
 const DefaultTTL = 24 * time.Hour
@@ -98,7 +123,7 @@ func (s *Secret) sign(c Claims, ttl time.Duration, mark string) (string, error) 
 		return "", errors.New("a token is for one epoch of one database, for one scope, or for full administration")
 	}
 	expiry := now.Add(ttl).Add(time.Second - 1)
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
+	token, err := jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
 		RegisteredClaims: jwt.RegisteredClaims{
 			ID: mark + newID(expiry.Unix())[len(mark):], Subject: c.Subject, Issuer: c.Cluster,
 			ExpiresAt: jwt.NewNumericDate(expiry),
@@ -107,9 +132,15 @@ func (s *Secret) sign(c Claims, ttl time.Duration, mark string) (string, error) 
 		ReadOnly:     c.ReadOnly,
 		Admin:        c.Admin,
 		Scope:        c.Scope,
+		Match:        c.Match,
+		NoDDL:        c.NoDDL,
 		IssuedMicros: now.UnixMicro(),
 		Epoch:        c.Epoch,
 	}).SignedString(s.Key(tokenPurpose))
+	if len(token) > maxTokenSize {
+		return "", ErrTooLong
+	}
+	return token, err
 }
 
 // A Verifier checks tokens and remembers the good ones. It is safe for concurrent use.
@@ -187,6 +218,8 @@ func (v *Verifier) parse(token string) (Claims, error) {
 		ReadOnly: p.ReadOnly,
 		Admin:    p.Admin,
 		Scope:    p.Scope,
+		Match:    p.Match,
+		NoDDL:    p.NoDDL,
 		Subject:  p.Subject,
 		Cluster:  p.Issuer,
 		Epoch:    p.Epoch,

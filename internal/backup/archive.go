@@ -10,13 +10,14 @@
 //	ARCHIVE/lists/GROUP/              what one of the cluster's own databases says: names, migrations
 //	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended
 //	ARCHIVE/erased/HMAC(NAME)-GROUP-  marks that nothing of one is to be kept
-//	ARCHIVE/outdated/                 marks that the cluster has revoked tokens since it left the archive
+//	ARCHIVE/outdated/                 marks that the cluster has left the archive
+//	ARCHIVE/beat                      shows that its cluster is alive, and keeps that cluster's clones out (beat.go)
 //
 // The listing is the only index: an object's name says which part of a history it holds. So nobody
 // coordinates the nodes that write, and these rules suffice:
 //
 //  1. Only committed states are uploaded.
-//  2. No object is overwritten: each name has a random part. Overlaps are harmless.
+//  2. No object but the beat is overwritten: each name has a random part. Overlaps are harmless.
 //  3. A restore is byte for byte a committed state, or fails. It never takes an earlier one unasked.
 //  4. Erasure aside, no object is deleted that a state within the retention needs.
 //  5. The loss of any one object is harmless, or shows in the listing.
@@ -104,7 +105,7 @@ func Open(ctx context.Context, at store.Location, secret *auth.Secret) (*Archive
 	if err != nil {
 		return nil, err
 	}
-	g := &gate{Store: s}
+	g := newGate(s)
 	a := &Archive{location: at, store: g, gate: g, run: random(4)}
 	doc, err := a.readKey(ctx, secret)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 )
@@ -18,7 +19,11 @@ type gate struct {
 	mu sync.Mutex
 	// uploading has a group once for each of its uploads that is under way.
 	barred, uploading []uint64
+	// savedAt is when the last upload but a beat ended, or the gate was made.
+	savedAt time.Time
 }
+
+func newGate(s store.Store) *gate { return &gate{Store: s, savedAt: time.Now()} }
 
 var groupOfKey = regexp.MustCompile(`^(?:db/|` + deleted + `)[0-9a-f]+[/-]([0-9a-f]{16})`)
 
@@ -31,7 +36,23 @@ func (g *gate) Put(ctx context.Context, key string, r io.Reader) error {
 		}
 		defer g.leave(group)
 	}
+	if key != beatKey {
+		defer g.noteSaved()
+	}
 	return g.Store.Put(ctx, key, r)
+}
+
+func (g *gate) noteSaved() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.savedAt = time.Now()
+}
+
+// IdleFor returns how long ago this handle was opened, or last uploaded anything but a beat.
+func (a *Archive) IdleFor() time.Duration {
+	a.gate.mu.Lock()
+	defer a.gate.mu.Unlock()
+	return time.Since(a.gate.savedAt)
 }
 
 func (g *gate) enter(group uint64) bool {

@@ -29,7 +29,39 @@ func (a *Archive) History(ctx context.Context, db Database, packs *PackView) (*H
 	return a.history(ctx, a.prefix(db), db, packs)
 }
 
+// history shows a gap only before a base that was in the archive when its view of the packs began. A base is uploaded
+// after all that leads up to it is saved or given up, so an earlier view may lack just the last pack before it.
 func (a *Archive) history(ctx context.Context, prefix string, db Database, packs *PackView) (*History, error) {
+	first, err := a.list(ctx, prefix, db, packs)
+	if err != nil || !slices.ContainsFunc(first.basesAfterGaps(), packs.mayPrecede) {
+		return first, err
+	}
+	if packs, err = packs.source.View(ctx, time.Now()); err != nil {
+		return nil, err
+	}
+	h, err := a.list(ctx, prefix, db, packs)
+	if err != nil {
+		return nil, err
+	}
+	for _, base := range h.basesAfterGaps() {
+		if base.To.Index > first.Bases[len(first.Bases)-1].To.Index { // the same again
+			h.Bases = slices.DeleteFunc(h.Bases, func(o Object) bool { return o.To.Index >= base.To.Index })
+		}
+	}
+	return h, nil
+}
+
+// basesAfterGaps returns those with which a range begins, but for the first.
+func (h *History) basesAfterGaps() (bases []Object) {
+	for i, r := range h.Ranges() {
+		if i > 0 {
+			bases = append(bases, h.Bases[slices.IndexFunc(h.Bases, func(o Object) bool { return o.To == r.From })])
+		}
+	}
+	return bases
+}
+
+func (a *Archive) list(ctx context.Context, prefix string, db Database, packs *PackView) (*History, error) {
 	items, err := a.store.List(ctx, prefix)
 	if err != nil {
 		return nil, err

@@ -60,3 +60,18 @@ func TestARekeyedArchiveOpensInAStoreThatRefusesMissingObjects(t *testing.T) {
 	must(t, a.Rekey(t.Context(), nil))
 	must(t, a.CheckKey(t.Context(), nil))
 }
+
+func TestAnArchiveBeginsToBeatInAStoreThatRefusesMissingObjects(t *testing.T) {
+	bucket, err := store.Parse("file://" + t.TempDir())
+	must(t, err)
+	a, err := Create(t.Context(), bucket, nil)
+	must(t, err)
+	a.store = secretive{a.store}
+	for count := range int64(2) {
+		last, err := a.Catalog().LastBeat(t.Context())
+		if must(t, err); last.Count != count {
+			t.Errorf("the last beat is %+v, want number %d", last, count)
+		}
+		must(t, a.Catalog().PutBeat(t.Context(), Beat{Count: count + 1}))
+	}
+}

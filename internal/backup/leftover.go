@@ -63,7 +63,7 @@ func Reopen(ctx context.Context, at store.Location, secret *auth.Secret, on Spoo
 		return nil, err
 	}
 	s, err := at.Open()
-	g := &gate{Store: s}
+	g := newGate(s)
 	return &Archive{location: at, store: g, gate: g, run: random(4), key: doc.Key, Started: doc.Started}, err
 }
 

@@ -8,12 +8,12 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/commit"
 )
 
 // readsAtOnce bounds the small requests of one task.
@@ -32,6 +32,9 @@ type Pack struct {
 	Damage error
 	// Marked says that a [PackView] has found its marker.
 	Marked bool
+	// Unspooled says that its node has no copy on its disk. Until it is uploaded, it has the runs.
+	Unspooled bool
+	runs      []*commit.Run
 
 	// sections are nil if neither its footer nor its marker tells of them.
 	sections   []section
@@ -97,7 +100,8 @@ type Packs struct {
 	nodes  func(node string) bool
 	groups func(group uint64) bool
 
-	mu     sync.Mutex // held while it is refreshed
+	// turn guards the rest. It is held while the store is read, which may hang for longer than another caller can wait.
+	turn   chan struct{}
 	listed time.Time
 	view   *PackView
 }
@@ -115,7 +119,17 @@ type PackView struct {
 	doubtStored time.Time
 	// Partial says that some nodes' packs were left out.
 	Partial bool
+
+	// source has made it, unless it is nil. It was begun after all that the store had taken before settled, by its clock.
+	source  *Packs
+	settled time.Time
 }
+
+// storedGrain is how coarse a store's times may be.
+const storedGrain = 2 * time.Second
+
+// mayPrecede reports whether an object may have been uploaded after the view was begun.
+func (v *PackView) mayPrecede(o Object) bool { return v.source != nil && !o.stored.Before(v.settled) }
 
 // sectionsOf returns a group's. An index of them would take more memory than the footers do.
 func sectionsOf(packs []*Pack, group uint64) (logs []Object) {
@@ -131,19 +145,23 @@ func sectionsOf(packs []*Pack, group uint64) (logs []Object) {
 
 // Packs returns an index of the packs of the nodes that a filter admits, or with nil of all.
 func (a *Archive) Packs(nodes func(node string) bool) *Packs {
-	return &Packs{archive: a, nodes: nodes, view: new(PackView)}
+	return &Packs{archive: a, nodes: nodes, turn: make(chan struct{}, 1), view: new(PackView)}
 }
 
 // PacksFor returns an index of all nodes' packs that takes little memory, since it has only the sections
 // of some groups. Those may change, so each of its views reads every footer anew.
 func (a *Archive) PacksFor(groups func(group uint64) bool) *Packs {
-	return &Packs{archive: a, groups: groups, view: new(PackView)}
+	return &Packs{archive: a, groups: groups, turn: make(chan struct{}, 1), view: new(PackView)}
 }
 
 // View returns a view that was begun no earlier than some time, so callers can share one.
 func (ps *Packs) View(ctx context.Context, since time.Time) (*PackView, error) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
+	select {
+	case ps.turn <- struct{}{}:
+		defer func() { <-ps.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	if ps.listed.After(since) {
 		return ps.view, nil
 	}
@@ -160,7 +178,7 @@ func (ps *Packs) View(ctx context.Context, since time.Time) (*PackView, error) {
 }
 
 func (ps *Packs) read(ctx context.Context) (*PackView, error) {
-	v := new(PackView)
+	v, began := &PackView{source: ps}, time.Now()
 	nodes, err := ps.archive.packNodes(ctx)
 	if err != nil {
 		return nil, err
@@ -179,6 +197,12 @@ func (ps *Packs) read(ctx context.Context) (*PackView, error) {
 			return nil, err
 		}
 		v.Packs, v.Missing = append(v.Packs, packs...), append(v.Missing, missing...)
+	}
+	margin := time.Since(began) + storedGrain
+	for _, p := range v.Packs {
+		if before := p.stored.Add(-margin); before.After(v.settled) {
+			v.settled = before
+		}
 	}
 	for _, p := range v.Missing {
 		if p.Damage != nil {
@@ -250,9 +274,4 @@ func readSections(ctx context.Context, a *Archive, p *Pack) (err error) {
 	}
 	p.Damage = damage
 	return nil
-}
-
-// HasAfter reports whether any pack was made after a time.
-func (v *PackView) HasAfter(at int64) bool {
-	return slices.ContainsFunc(v.Packs, func(p *Pack) bool { return p.Time > at })
 }

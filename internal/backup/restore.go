@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store"
@@ -98,6 +99,7 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 	damaged := map[string]bool{}
 	var cause error
 	var sound Point // how far a replay has got before it met damage
+	var breaks int
 	for {
 		h = h.Hopeful()
 		for _, objects := range [][]Object{h.Bases, h.Logs} {
@@ -132,6 +134,9 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 			continue
 		} else if err == nil {
 			return r.reached, trailer.Cut(f) // a large write may have been under way
+		} else if brokeOff(err) && breaks < maxBreaks {
+			breaks++
+			continue
 		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrOtherHistory) {
 			return r.reached, err
 		}
@@ -146,6 +151,13 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 			h.Logs = append(h.Logs, lost) // or the history might seem to end before it
 		}
 	}
+}
+
+// maxBreaks is how often a restore begins again because a download's connection has ended.
+const maxBreaks = 3
+
+func brokeOff(err error) bool {
+	return !errors.Is(err, ErrDamaged) && (errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET))
 }
 
 // RestoreNearest is Restore, but steps back from a gap to the last state that can be restored. It then also returns

@@ -111,6 +111,18 @@ func (k key) seal(label string, plain io.Reader, size int64) io.Reader {
 // open undoes seal. It passes on no byte that is not authentic, and ends in io.EOF only if the stream
 // is whole and nothing follows it. It fails with [ErrDamaged], or with sealed's own error.
 func (k key) open(label string, sealed io.Reader) io.Reader {
+	return k.unseal(label, sealed, func(room *room, packed []byte) (_ []byte, err error) {
+		room.plain, err = s2.Decode(room.plain[:cap(room.plain)], packed)
+		return room.plain, err
+	})
+}
+
+// authenticate is open for a reader that only asks whether the stream is whole. It leaves the pieces compressed.
+func (k key) authenticate(label string, sealed io.Reader) io.Reader {
+	return k.unseal(label, sealed, func(_ *room, packed []byte) ([]byte, error) { return packed, nil })
+}
+
+func (k key) unseal(label string, sealed io.Reader, unpack func(*room, []byte) ([]byte, error)) io.Reader {
 	var aead cipher.AEAD
 	room := rooms.Get().(*room)
 	return &pieces{release: room.release, next: func(number uint64) (_ []byte, last bool, err error) {
@@ -134,7 +146,7 @@ func (k key) open(label string, sealed io.Reader) io.Reader {
 			return nil, false, err
 		}
 		if in, err = aead.Open(in[:0], nonce(number, header), in, nil); err == nil {
-			room.plain, err = s2.Decode(room.plain[:cap(room.plain)], in)
+			in, err = unpack(room, in)
 		}
 		if err != nil {
 			return nil, false, errAltered
@@ -146,17 +158,17 @@ func (k key) open(label string, sealed io.Reader) io.Reader {
 				return nil, false, err
 			}
 		}
-		return room.plain, last, nil
+		return in, last, nil
 	}}
 }
 
 // checked passes a sealed stream on as it is, and ends in io.EOF only if open would.
 func (k key) checked(label string, sealed io.Reader) io.Reader {
 	var read bytes.Buffer
-	plain := k.open(label, io.TeeReader(sealed, &read))
+	packed := k.authenticate(label, io.TeeReader(sealed, &read))
 	return &pieces{next: func(uint64) ([]byte, bool, error) {
 		read.Reset()
-		_, err := io.CopyN(io.Discard, plain, pieceSize)
+		_, err := io.CopyN(io.Discard, packed, pieceSize)
 		if err == io.EOF {
 			return read.Bytes(), true, nil
 		}

@@ -52,7 +52,7 @@ func (a Catalog) SameCluster(ctx context.Context, other *Archive) (bool, error) 
 
 const (
 	outdated, parted = "outdated/", "parted/"
-	// byParted names a mark in outdated whose cluster had left in conflict, with a time that no pack then followed.
+	// byParted names a mark in outdated whose cluster had left in conflict, with a time that no pack or beat then followed.
 	byParted = "parted-%d-"
 )
 
@@ -68,33 +68,46 @@ func (a Catalog) PartedFrom(ctx context.Context, other *Archive) (bool, error) {
 	return slices.ContainsFunc(marks, func(mark store.Item) bool { return mark.Name == name }), err
 }
 
-// Outdate records that a cluster has taken access away since it stopped saving to the archive.
+// Outdate records that a cluster has ceased to save to the archive, which so misses its revocations.
 func (a Catalog) Outdate(ctx context.Context, inConflict bool) error {
-	if !inConflict {
-		return a.putJSON(ctx, outdated+random(4), "")
+	key := outdated + random(4)
+	if inConflict {
+		view, err := a.listAllPacks(ctx)
+		if err != nil {
+			return err
+		}
+		beat, err := a.LastBeat(ctx)
+		if err != nil {
+			return err
+		}
+		key = outdated + fmt.Sprintf(byParted, max(beat.LastAlive(view), time.Now().UnixMicro())) + random(4)
 	}
-	at := time.Now().UnixMicro()
+	return a.putJSON(ctx, key, "")
+}
+
+// listAllPacks returns a view that has no footers.
+func (a Catalog) listAllPacks(ctx context.Context) (*PackView, error) {
+	view := new(PackView)
 	nodes, err := a.packNodes(ctx)
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		var packs []*Pack
 		packs, err = a.ListPacks(ctx, nodes[i])
-		for _, p := range packs {
-			at = max(at, p.Time)
-		}
+		view.Packs = append(view.Packs, packs...)
 	}
-	if err != nil {
-		return err
-	}
-	return a.putJSON(ctx, outdated+fmt.Sprintf(byParted, at)+random(4), "")
+	return view, err
 }
 
-// Outdated reports whether that has been recorded. A cluster that left in conflict has no say if another went on saving
+// Outdated reports whether that has been recorded. A cluster that left in conflict has no say if another was alive there
 // after it had spoken.
 func (a Catalog) Outdated(ctx context.Context, view *PackView) (bool, error) {
 	marks, err := a.store.List(ctx, outdated)
+	if err != nil || len(marks) == 0 {
+		return false, err
+	}
+	beat, err := a.LastBeat(ctx)
 	return slices.ContainsFunc(marks, func(mark store.Item) bool {
 		var at int64
 		_, plain := fmt.Sscanf(mark.Name, byParted, &at)
-		return plain != nil || !view.HasAfter(at)
+		return plain != nil || beat.LastAlive(view) <= at
 	}), err
 }

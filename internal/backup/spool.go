@@ -44,20 +44,20 @@ func (a *Archive) Spool(node string, on SpoolDisk) *Spool {
 
 // Add makes the next pack.
 func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
-	a := s.archive
-	p := &Pack{Node: s.node, Run: a.run, Seq: s.seq + 1, Time: time.Now().UnixMicro()}
-	for _, r := range runs {
-		p.sections = append(p.sections, a.sectionOf(r))
-	}
-	err := s.write(p, func(w io.Writer) error {
-		return a.writePack(w, p.Key(), p.sections, func(i int) (io.Reader, error) {
-			return a.key.seal(p.sections[i].label(), runs[i].Reader(), runs[i].Size), nil
-		})
-	})
+	p := s.nextPack(runs)
+	err := s.write(p, func(w io.Writer) error { return s.archive.writePack(w, p.Key(), p.sections, s.sealRuns(p, runs)) })
 	if err == nil {
-		s.seq++
+		s.seq = p.Seq
 	}
 	return p, err
+}
+
+func (s *Spool) nextPack(runs []*commit.Run) *Pack {
+	p := &Pack{Node: s.node, Run: s.archive.run, Seq: s.seq + 1, Time: time.Now().UnixMicro()}
+	for _, r := range runs {
+		p.sections = append(p.sections, s.archive.sectionOf(r))
+	}
+	return p
 }
 
 // Sync makes a pack outlast a power loss.
@@ -85,11 +85,15 @@ func (s *Spool) Upload(ctx context.Context, p *Pack) (_ *Pack, err error) {
 		s.erasedAt = time.Now()
 	}
 	erased := s.erased
-	if !p.Holds(erased) {
-		err = s.uploadWhole(ctx, p)
-	}
-	if p.Holds(erased) || errors.Is(err, ErrDamaged) {
+	switch {
+	case p.Unspooled:
+		p, err = s.uploadUnspooled(ctx, p, erased)
+	case p.Holds(erased):
 		p, err = s.uploadSound(ctx, p, erased)
+	default:
+		if err = s.uploadWhole(ctx, p); errors.Is(err, ErrDamaged) {
+			p, err = s.uploadSound(ctx, p, erased)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -155,6 +159,7 @@ type part struct {
 	section
 	pack  *Pack
 	until time.Time // its reading gives way
+	pace  *pace
 	// archived says that only the archive's copy of it is sound.
 	archived bool
 }
@@ -169,10 +174,10 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	if err != nil {
 		return err
 	}
-	byGroup, until := map[uint64][]part{}, time.Now().Add(regroupPatience)
+	byGroup, until, pace := map[uint64][]part{}, time.Now().Add(regroupPatience), regroupPace(packs)
 	for _, p := range packs {
 		for _, section := range p.sections {
-			byGroup[section.Group] = append(byGroup[section.Group], part{section: section, pack: p, until: until})
+			byGroup[section.Group] = append(byGroup[section.Group], part{section: section, pack: p, until: until, pace: pace})
 		}
 	}
 	g, uploading := errgroup.WithContext(ctx)
@@ -228,7 +233,7 @@ func (s *Spool) find(ctx context.Context, p *part) error {
 			return err
 		}
 		defer sealed.Close()
-		return discard(s.archive.key.open(p.label(), sealed))
+		return discard(s.archive.key.authenticate(p.label(), sealed))
 	}
 	err := authenticate()
 	if p.archived = errors.Is(err, ErrDamaged); p.archived {
@@ -238,6 +243,7 @@ func (s *Spool) find(ctx context.Context, p *part) error {
 }
 
 func (s *Spool) readPart(ctx context.Context, p part) (io.ReadCloser, error) {
+	p.pace.wait(ctx, p.Size)
 	from := store.Store(spoolStore{on: s.SpoolDisk, until: p.until})
 	if p.archived {
 		from = s.archive.store

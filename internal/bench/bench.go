@@ -53,6 +53,7 @@ type run struct {
 	next        time.Time // when the next phase starts, if generators share a schedule
 	rested      bool      // there has been no load since the cluster had time to fall asleep
 	woken       int       // quiet firms that scenarios have used
+	realClock   bool      // so the kernel can time its waits, as it cannot in tests
 }
 
 // Run runs the benchmark, showing progress and then the report on w. It fails if the audit or a
@@ -64,7 +65,7 @@ func Run(ctx context.Context, c Config, system System, w io.Writer) (*report.Rep
 	}
 	// The generator's heap is small and its garbage plenty. Collecting it would make calls late.
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	r := &run{Config: c, system: system, progress: newProgress(w)}
+	r := &run{Config: c, system: system, progress: newProgress(w), realClock: true}
 	r.firms = c.Firms(c.Part, c.Parts, c.Own...)
 	r.report = &report.Report{
 		Label: c.Label, Started: time.Now().UTC(), Shape: c.Shape, Conditions: system.Conditions(),
@@ -79,6 +80,9 @@ func Run(ctx context.Context, c Config, system System, w io.Writer) (*report.Rep
 	}
 	if slices.ContainsFunc(steps, func(s step) bool { return s.hog }) {
 		r.firms = slices.Insert(r.firms, 0, ledger.NewFirm(r.hogName(), c.Scale*ledger.Largest))
+	}
+	if f, ok := system.(*Flotilla); ok {
+		f.ForMigrations = slices.ContainsFunc(steps, func(s step) bool { return s.migrates })
 	}
 	err = r.progress.count("Creating databases", len(r.firms), func(created func()) error {
 		return system.Create(ctx, r.firms, created)
@@ -222,7 +226,7 @@ func (r *run) audit(ctx context.Context, audited func()) error {
 	many, few := 32*min(runtime.GOMAXPROCS(0), 8), 24
 	if r.Parts > 1 {
 		// The requests of all generators pile up at the slowest cell.
-		many, few = 8, 8
+		many, few = max(8, 2*many/r.Parts), 8
 	}
 	err := forEach(ctx, r.firms[:large], few, check)
 	if err == nil {

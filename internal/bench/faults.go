@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/bench/driver"
 	"github.com/flotilla-db/flotilla/internal/bench/ledger"
 	"github.com/flotilla-db/flotilla/internal/bench/load"
+	"github.com/flotilla-db/flotilla/internal/bench/report"
 	"github.com/flotilla-db/flotilla/internal/local"
 )
 
@@ -21,10 +22,17 @@ type outage struct {
 	inflict    func(*local.Node) (undo func() error, err error)
 }
 
-func kill(s *stage) {
-	s.suffer(outage{"killed", "restarted", true, func(n *local.Node) (func() error, error) {
-		return n.Start, n.Kill()
-	}})
+var killed = outage{"killed", "restarted", true, func(n *local.Node) (func() error, error) {
+	return n.Start, n.Kill()
+}}
+
+func kill(s *stage) { s.suffer(killed) }
+
+// secondKill kills a node while the leaders go back to another that has just become level.
+func secondKill(s *stage) {
+	const secondAbsence = 10 * time.Second
+	s.endure(killed, s.victim(0), s.length)
+	s.awaitEvenLeaders(s.endure(killed, s.victim(1), min(s.length, secondAbsence)))
 }
 
 func wipe(s *stage) {
@@ -60,6 +68,10 @@ func slowSync(s *stage) {
 	s.suffer(outage{"takes 200 ms to sync", "recovers", false, (*local.Node).DelaySyncs})
 }
 
+func starve(s *stage) {
+	s.suffer(outage{"keeps a fifth of its CPU", "recovers", false, (*local.Node).Starve})
+}
+
 func throttle(iops int) func(*local.Node) (func() error, error) {
 	return func(n *local.Node) (func() error, error) { return n.Throttle(iops) }
 }
@@ -70,10 +82,12 @@ func (s *stage) victim(offset int) *local.Node {
 	return nodes[(len(s.report.Phases)+offset)%len(nodes)]
 }
 
-func (s *stage) suffer(o outage) {
-	n, avoid := s.victim(0), ""
-	led := s.wards(n.Name)
-	s.sleep(2 * leadIn) // in which the sleepers, woken by the question, fall asleep again
+func (s *stage) suffer(o outage) { s.awaitEvenLeaders(s.endure(o, s.victim(0), s.length)) }
+
+// endure inflicts an outage, undoes it, and waits until the node is level. It returns when it was undone.
+func (s *stage) endure(o outage, n *local.Node, length time.Duration) (cured time.Time) {
+	led, avoid := s.wards(n.Name), ""
+	logRate := s.logRate(n, 2*leadIn) // in which the sleepers, woken by the question, fall asleep again
 	began := s.event("%s %s", n.Name, o.what)
 	if o.silent {
 		avoid = n.URL
@@ -84,14 +98,29 @@ func (s *stage) suffer(o outage) {
 		return
 	}
 	s.timeFailover(led, avoid, began)
-	s.sleep(time.Until(began.Add(s.length - time.Second/2)))
+	s.sleep(time.Until(began.Add(length - time.Second/2)))
 
-	cured := s.event("%s %s", n.Name, o.cure)
+	cured = s.event("%s %s", n.Name, o.cure)
 	s.stream.Readmit(cured)
 	s.check(undo())
 	s.check(n.AwaitReady(s.ctx))
 	s.took(readyAfter, time.Since(cured))
-	s.timeReturn(cured)
+	missed := logRate * time.Since(began).Seconds()
+	s.awaitLevel(cured)
+	if copied := s.countCopies(cured); missed > 0 {
+		s.figure(ofMissed, 100*copied/missed, "%")
+	}
+	return cured
+}
+
+// logRate watches a node for a while, and returns the bytes that it adds to its log in a second.
+func (s *stage) logRate(n *local.Node, watch time.Duration) float64 {
+	before, err := s.flotilla.Usage(s.ctx, n.URL)
+	s.check(err)
+	s.sleep(watch)
+	after, err := s.flotilla.Usage(s.ctx, n.URL)
+	s.check(err)
+	return after.Since(before).Logged / watch.Seconds()
 }
 
 // watchOutage watches the first node while somebody else fails it and brings it back. The failure
@@ -111,7 +140,9 @@ func watchOutage(s *stage) {
 	cured := s.awaitReadiness(url, true)
 	s.eventAt(cured, name+" is ready again")
 	s.stream.Readmit(cured)
-	s.timeReturn(cured)
+	s.awaitLevel(cured)
+	s.countCopies(cured)
+	s.awaitEvenLeaders(cured)
 }
 
 // awaitReadiness polls a node until it is ready, or is not. It returns the time of the last
@@ -146,37 +177,48 @@ func (s *stage) timeFailover(led wards, avoid string, began time.Time) {
 		s.probe(led.wokenLater, avoid, time.Now()))
 }
 
-func (s *stage) timeReturn(cured time.Time) {
-	s.awaitLevel(cured)
-	s.countCopies(cured)
-	s.awaitEven("leaders", cured, time.Minute, func(n driver.Node) int { return n.Leaders })
+// awaitEvenLeaders gives the leaders a minute from now, and then fills a window.
+func (s *stage) awaitEvenLeaders(since time.Time) {
+	s.awaitEven("leaders", since, time.Since(since)+time.Minute, func(n driver.Node) int { return n.Leaders })
 	s.sleep(leadOut)
 }
 
-// countCopies reports what replicas have pulled since a moment, and how fast.
-func (s *stage) countCopies(since time.Time) {
+// countCopies reports what replicas have pulled since a moment, and how fast. It returns the bytes.
+func (s *stage) countCopies(since time.Time) float64 {
 	const mib = 1 << 20
-	took, copied := time.Since(since), 0.0
+	took := time.Since(since)
 	s.sleep(time.Second) // for the meter
-	for second := int(since.Sub(s.start) / time.Second); second <= s.second(); second++ {
-		copied += s.stream.Peek(second).Usage.Copied / mib
-	}
-	s.figure("  copied", copied, "MiB")
-	s.figure(copiedAt, copied/took.Seconds(), "MiB/s")
+	copied := s.total(since, time.Now()).Usage.Copied
+	s.figure("  copied", copied/mib, "MiB")
+	s.figure(copiedAt, copied/mib/took.Seconds(), "MiB/s")
+	return copied
 }
 
-func (s *stage) ledBy(node string, firms []*ledger.Firm) (led []*ledger.Firm) {
+// total adds up the seconds that begin from the one that holds from, until to.
+func (s *stage) total(from, to time.Time) (sum report.Second) {
+	for second := from.Sub(s.start).Truncate(time.Second); second < to.Sub(s.start); second += time.Second {
+		sum.Add(s.stream.Peek(int(second / time.Second)))
+	}
+	return sum
+}
+
+func (s *stage) ledBy(node string, firms []*ledger.Firm) []*ledger.Firm {
+	return s.placed(firms, func(db driver.Database) bool { return db.Leader == node })
+}
+
+// placed returns the firms whose databases are placed in some way.
+func (s *stage) placed(firms []*ledger.Firm, so func(driver.Database) bool) (found []*ledger.Firm) {
 	var mu sync.Mutex
 	s.check(forEach(s.ctx, firms, 4, func(ctx context.Context, f *ledger.Firm) error {
 		db, err := s.flotilla.Describe(ctx, f.Name)
 		mu.Lock()
 		defer mu.Unlock()
-		if db.Leader == node {
-			led = append(led, f)
+		if so(db) {
+			found = append(found, f)
 		}
 		return err
 	}))
-	return led
+	return found
 }
 
 // probe returns how long after since the last of the firms had a new posting acknowledged. The
@@ -279,7 +321,7 @@ func rolling(s *stage) {
 		s.took(readyAfter, time.Since(began))
 		s.awaitLevel(began)
 	}
-	s.sleep(leadOut)
+	s.awaitEvenLeaders(time.Now())
 }
 
 func killAll(s *stage) {
@@ -287,7 +329,8 @@ func killAll(s *stage) {
 }
 
 func powerAll(s *stage) {
-	s.sufferAll("all lose power", "all boot", (*local.Node).LosePower, (*local.Node).Boot)
+	losePower := func(n *local.Node) error { return errors.Join(n.LosePower(), n.Forget()) }
+	s.sufferAll("all lose power", "all boot", losePower, (*local.Node).Boot)
 }
 
 func (s *stage) sufferAll(what, cure string, inflict, undo func(*local.Node) error) {

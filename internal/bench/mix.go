@@ -37,7 +37,8 @@ func (s *stage) flows() (main load.Flow, beside []load.Flow) {
 	if m.Active > 0 {
 		firms = spaced(firms, max(1, len(firms)*m.Active/s.Busy))
 	}
-	main = load.Flow{Kind: loadKinds[m.Load], Rate: s.result.Rate}
+	const lightLoad = 2000 // a second; at more, a millisecond matters little, and the wakings much
+	main = load.Flow{Kind: loadKinds[m.Load], Rate: s.result.Rate, Punctual: s.realClock && s.result.Rate <= lightLoad}
 	part := 0.0 // this generator's share of the rates
 	for _, f := range s.busy {
 		part += f.Weight

@@ -19,11 +19,12 @@ type scenario struct {
 	length time.Duration // of the load, the fault or the interference; 0: Config.Duration
 	needs  Control
 
-	atBest bool // the rate is the highest that has held so far, if one has
-	quiet  bool // there is no load, and the cluster is given time to fall asleep
-	alone  bool // all the load goes to the largest firm
-	giveUp bool // it ends as soon as it cannot hold
-	hog    bool // it needs a large database outside the load
+	atBest   bool // the rate is the highest that has held so far, if one has
+	quiet    bool // there is no load, and the cluster is given time to fall asleep
+	alone    bool // all the load goes to the largest firm
+	giveUp   bool // it ends as soon as it cannot hold
+	hog      bool // it needs a large database outside the load
+	migrates bool // it needs databases that are known to have had no migration
 }
 
 const (
@@ -59,19 +60,26 @@ var scenarios = map[string]scenario{
 	descend:       {about: "steady phases at each --rate in turn, until one holds"},
 	ascend:        {about: "the same, until one does not"},
 
-	"kill":       fault("kill a node, and start it again after the duration", kill),
-	"wipe":       fault("the same, but it returns with an empty disk", wipe),
-	"pause":      fault("freeze a node for the duration", pause),
-	"isolate":    fault("cut a node off from all others", isolate),
-	"cut":        fault("cut the link between two nodes", cut),
-	"slow-sync":  fault("let each of one node's syncs take 200 ms", slowSync),
-	"slow-disk":  fault("let one node's disk take 5 writes a second", slowDisk),
-	"stall-disk": fault("let it take 1 a second", stallDisk),
-	"rolling":    fault("restart each node in turn", rolling),
-	"kill-all":   fault("kill every node, and start them again", killAll),
-	"grow":       fault("add a node, wait until it has its share, drain and remove it", grow),
-	"power":      powerFault("cut a node's power, and boot it after the duration", power),
-	"power-all":  powerFault("cut every node's power, and boot them again", powerAll),
+	"kill":        fault("kill a node, and start it again after the duration", kill),
+	"away":        fault("the same, judged by how the node catches up", kill),
+	"away-long":   {about: "the same, after five minutes", script: kill, length: 5 * time.Minute, needs: Processes},
+	"wipe":        fault("the same, but it returns with an empty disk", wipe),
+	"second-kill": fault("the same as kill, and another soon after the first node is level", secondKill),
+	"kill-two":    fault("kill two nodes, and start both again after the duration", killTwo),
+	"starve":      fault("leave one node a fifth of its CPU", starve),
+	"fill":        powerFault("let another program fill every disk for the duration", fill),
+	"pause":       fault("freeze a node for the duration", pause),
+	"isolate":     fault("cut a node off from all others", isolate),
+	"cut":         fault("cut the link between two nodes", cut),
+	"slow-sync":   fault("let each of one node's syncs take 200 ms", slowSync),
+	"slow-disk":   fault("let one node's disk take 5 writes a second", slowDisk),
+	"stall-disk":  fault("let it take 1 a second", stallDisk),
+	"rolling":     fault("restart each node in turn", rolling),
+	"kill-all":    fault("kill every node, and start them again", killAll),
+	"grow":        fault("add a node, wait until it has its share, drain and remove it", grow),
+	"power":       powerFault("cut a node's power, and boot it after the duration", power),
+	"slow-disks":  powerFault("leave every disk 300 operations and 6 MiB a second for the duration", slowDisks),
+	"power-all":   powerFault("cut every node's power, and boot them again", powerAll),
 	"begin": {about: "the full rate meets sleeping databases and empty page caches",
 		before: fallCold, script: arrive, needs: Disks},
 	"cold": {about: "the full rate arrives just after every node has restarted",
@@ -92,7 +100,7 @@ var scenarios = map[string]scenario{
 	"wakes": {about: "a thousand sleeping databases wake within two seconds",
 		script: wakes, length: brief, rate: 10_000},
 	"migrate": {about: "add a column to every database",
-		script: migration, length: brief, rate: 10_000},
+		script: migration, length: brief, rate: 10_000, migrates: true},
 
 	"idle":        quiet("no requests: what sleeping databases cost", nil),
 	"single":      quiet("one client posts to one database", single),

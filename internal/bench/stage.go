@@ -39,7 +39,7 @@ const (
 
 func (r *run) phase(ctx context.Context, st step) *report.Phase {
 	s := &stage{run: r, step: st}
-	s.result = &report.Phase{Name: st.name, Rate: float64(st.rate), Mix: st.mix, Bar: r.bar(st.name)}
+	s.result = &report.Phase{Name: st.name, Rate: float64(st.rate), Mix: st.mix, Bar: r.bar(st)}
 	s.result.Nodes, s.result.Limits = map[string]report.Usage{}, r.system.Machines().Disk
 	if ctx.Err() != nil {
 		return s.result

@@ -109,7 +109,7 @@ func (c *Client) ImportWith(ctx context.Context, name string, file io.ReaderAt, 
 	var answer bytes.Buffer
 	err := c.conditionally(ctx, path+"/id", func(v version) error {
 		params.Set("id", v.ID)
-		return retry(ctx, false, func() error {
+		return c.retry(ctx, false, func() error {
 			answer.Reset()
 			return c.node.send(ctx, exchange{
 				method: http.MethodPut, path: path + "?" + params.Encode(), lengthy: size > 0,
@@ -131,7 +131,7 @@ func (c *Client) ImportWith(ctx context.Context, name string, file io.ReaderAt, 
 
 // Export writes a snapshot of a database to w. After an error, w may hold part of one.
 func (c *Client) Export(ctx context.Context, db cluster.Ref, w io.Writer) error {
-	return retry(ctx, true, func() error {
+	return c.retry(ctx, true, func() error {
 		return c.node.send(ctx, exchange{
 			method: http.MethodGet, path: refPath(db, "/export"), lengthy: true,
 			out: w, mediaType: "application/vnd.sqlite3", sized: true,
@@ -251,9 +251,12 @@ type IssuedToken struct {
 }
 
 // IssueToken has the cluster make a token for a database.
-func (c *Client) IssueToken(ctx context.Context, name string, ttl time.Duration, readOnly bool) (
+func (c *Client) IssueToken(ctx context.Context, name string, ttl time.Duration, readOnly bool, subject string) (
 	t IssuedToken, err error) {
 	body := map[string]any{"ttl": ttl.String(), "read_only": readOnly}
+	if subject != "" { // which an earlier release refuses
+		body["subject"] = subject
+	}
 	err = c.call(ctx, http.MethodPost, databasePath(name)+"/tokens", body, &t)
 	return t, err
 }
@@ -272,6 +275,8 @@ type GivenUp struct {
 	LostAreOff bool `json:"lost_are_off,omitempty"`
 	Backup     bool `json:"without_backup,omitempty"`
 	Damaged    bool `json:"without_damaged,omitempty"`
+	// KeepTokens has a rescue of the root end none.
+	KeepTokens bool `json:"keep_tokens,omitempty"`
 }
 
 type rescueRequest struct {
@@ -336,11 +341,22 @@ func (c *Client) Drain(ctx context.Context, node string) error {
 // ConfirmDisk tells a node that its disk is its latest, so that it waits for no witness. One that
 // knows its directory to be a copy needs acceptLoss.
 func (c *Client) ConfirmDisk(ctx context.Context, node string, acceptLoss bool) error {
-	x := exchange{method: http.MethodPost, path: nodePath(node) + "/confirm"}
+	return c.promptly(ctx, confirmation(nodePath(node), acceptLoss), nil, nil)
+}
+
+// ConfirmStarting is ConfirmDisk for every node that waits at its start. It returns their names.
+func (c *Client) ConfirmStarting(ctx context.Context, acceptLoss bool) ([]string, error) {
+	var reply struct{ Nodes []string }
+	err := c.promptly(ctx, confirmation("/v1/cluster", acceptLoss), nil, &reply)
+	return reply.Nodes, err
+}
+
+func confirmation(of string, acceptLoss bool) exchange {
+	x := exchange{method: http.MethodPost, path: of + "/confirm"}
 	if acceptLoss {
 		x.path += "?accept_data_loss=true"
 	}
-	return c.promptly(ctx, x, nil, nil)
+	return x
 }
 
 // Remove makes the cluster forget a drained or dead node.
@@ -356,14 +372,21 @@ func (c *Client) Remove(ctx context.Context, node string, without GivenUp) (warn
 
 // Overview returns the whole cluster at a glance.
 func (c *Client) Overview(ctx context.Context) (o cluster.Overview, err error) {
-	err = c.call(ctx, http.MethodGet, "/v1/status", nil, &o)
+	x := exchange{method: http.MethodGet, path: "/v1/status"}
+	if c.secret != nil { // which a node that is out of touch asks for
+		// Behind a load balancer, the node that is asked may not reach the one that issued the proof's deadline.
+		if err = c.promptly(ctx, x, nil, &o); !HasStatus(err, http.StatusConflict) {
+			return o, err
+		}
+	}
+	err = c.callAs(ctx, x, nil, &o)
 	return o, err
 }
 
 // Migrate submits a migration. Submitting the same one again changes nothing.
 func (c *Client) Migrate(ctx context.Context, s migrate.Submission, only ...string) error {
-	return retry(ctx, true, func() error {
-		return c.call(ctx, http.MethodPost, "/v1/migrations", migrate.Request{Submission: s, Only: only}, nil)
+	return c.retry(ctx, true, func() error {
+		return c.call(ctx, http.MethodPost, "/v1/migrations", migrate.Request{Submission: s, Only: only, MayBeBlank: s.Blank()}, nil)
 	})
 }
 
@@ -390,6 +413,12 @@ func (c *Client) AppliedMigrations(ctx context.Context, database string) ([]stri
 func (c *Client) WithdrawMigration(ctx context.Context, name string) (done Revoked, err error) {
 	// Not by its checksum: a status needs every shard, and this must work with the root alone.
 	err = c.promptly(ctx, exchange{method: http.MethodDelete, path: migrationPath(name)}, nil, &done)
+	return done, err
+}
+
+// RetireMigrations declares that migrations which databases have had elsewhere are no longer in force.
+func (c *Client) RetireMigrations(ctx context.Context, names []string) (done Revoked, err error) {
+	err = c.promptly(ctx, exchange{method: http.MethodPost, path: "/v1/migrations/retire"}, migrate.Retirement{Names: names}, &done)
 	return done, err
 }
 

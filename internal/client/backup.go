@@ -60,9 +60,9 @@ func (c *Client) RekeyBackup(ctx context.Context) (s restore.Status, err error) 
 }
 
 // Recover begins a recovery, or joins the same one if it is running.
-func (c *Client) Recover(ctx context.Context, from, at string) (r restore.Recovery, err error) {
+func (c *Client) Recover(ctx context.Context, q restore.Request) (r restore.Recovery, err error) {
 	x := exchange{method: http.MethodPost, path: backupPath + "/recover", lengthy: true}
-	err = c.callAs(ctx, x, map[string]string{"from": from, "at": at}, &r)
+	err = c.callAs(ctx, x, q, &r)
 	return r, err
 }
 

@@ -1,7 +1,7 @@
-// Package client is the Go client of Flotilla's HTTP API, as the command line uses it.
+// Package client is the Go client of Flotilla's HTTP API, as the command line uses it. Its SQL goes through package flotilla.
 //
-// It repeats a call only where that cannot apply anything twice: after NOT_APPLIED, which is
-// proof that nothing happened, or when the call only reads. Once an attempt may have been applied,
+// It repeats any other call only where that cannot apply anything twice: after NOT_APPLIED, which is
+// proof that nothing happened, when nothing was sent, or when the call only reads. Once an attempt may have been applied,
 // the call ends in success or in an error for which [Uncertain] holds. Every request has a
 // timeout, and no redirect is followed.
 package client
@@ -11,14 +11,18 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	flotilla "github.com/flotilla-db/flotilla/clients/go"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
@@ -31,6 +35,9 @@ const (
 	attempts   = 5
 	firstPause = 100 * time.Millisecond
 
+	// defaultRetryFor is likewise, for SQL.
+	defaultRetryFor = 10 * time.Second
+
 	maxErrorBody = 64 << 10
 )
 
@@ -42,29 +49,30 @@ type Options struct {
 	TLS    *tls.Config
 	// Timeout is how long a request may go without a byte moving. See [watchdog].
 	Timeout time.Duration
+	// RetryFor is how long SQL is sent again after its first failure. Zero is ten seconds, or the Timeout if that is less.
+	RetryFor time.Duration
 }
 
-// A Client talks to one node, which answers for the whole cluster. It is safe for concurrent use.
+// A Client talks to one node at a time, which answers for the whole cluster. It is safe for concurrent use.
 type Client struct {
-	node   transport
-	secret *auth.Secret
+	node     transport
+	secret   *auth.Secret
+	sessions func() (*flotilla.Client, error)
 	// public is the cluster's URL that outlives any node, once a creation has told of one.
 	public atomic.Pointer[string]
+	// failedSpread has, by address, when that last failed: see fetchSpread.
+	failedSpread sync.Map
 }
 
-// New returns a client of the node at address, a URL or a bare HOST:PORT. The latter means plain
-// HTTP, which is never assumed for a token that would leave this machine.
-func New(address string, o Options) (*Client, error) {
-	bare := !strings.Contains(address, "://")
-	if bare {
-		address = "http://" + address
-	}
-	u, err := url.Parse(address)
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%q is not an http or https URL", address)
-	}
-	if host := u.Hostname(); bare && o.Token != "" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return nil, fmt.Errorf("say https://%s, or http://%[1]s to send the token unencrypted", u.Host)
+// New returns a client of the nodes at addresses, which are separated by commas.
+func New(addresses string, o Options) (*Client, error) {
+	var bases []string
+	for address := range strings.SplitSeq(addresses, ",") {
+		base, err := baseOf(strings.TrimSpace(address), o.Token != "")
+		if err != nil {
+			return nil, err
+		}
+		bases = append(bases, base)
 	}
 	conns := http.DefaultTransport.(*http.Transport).Clone()
 	conns.TLSClientConfig = o.TLS
@@ -72,9 +80,16 @@ func New(address string, o Options) (*Client, error) {
 	conns.Protocols = new(http.Protocols)
 	conns.Protocols.SetHTTP1(true)
 	conns.MaxIdleConnsPerHost = conns.MaxIdleConns
-	return &Client{secret: o.Secret, node: transport{
-		base: strings.TrimRight(address, "/"), token: o.Token,
-		timeout: cmp.Or(o.Timeout, DefaultTimeout),
+	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
+	sessions := sync.OnceValues(func() (*flotilla.Client, error) {
+		return flotilla.NewClient(flotilla.Config{
+			Nodes: bases, OnlyGivenNodes: true, Token: o.Token, TLS: o.TLS,
+			Timeout:  math.MaxInt64, // a watchdog bounds each call
+			RetryFor: cmp.Or(o.RetryFor, min(defaultRetryFor, o.Timeout)),
+		})
+	})
+	return &Client{secret: o.Secret, sessions: sessions, node: transport{
+		bases: bases, token: o.Token, timeout: o.Timeout,
 		http: &http.Client{
 			Transport: conns,
 			// Following a 301 or 302 would turn any request into a GET, which then succeeds.
@@ -85,11 +100,37 @@ func New(address string, o Options) (*Client, error) {
 	}}, nil
 }
 
-// retry runs try until it ends in anything but NOT_APPLIED or, if it is harmless to repeat,
-// OUTCOME_UNKNOWN.
-func retry(ctx context.Context, harmless bool, try func() error) error {
+// baseOf takes a URL or a bare HOST:PORT. The latter means plain HTTP, which is never assumed for a
+// token that would leave this machine.
+func baseOf(address string, hasToken bool) (string, error) {
+	bare := !strings.Contains(address, "://")
+	if bare {
+		address = "http://" + address
+	}
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return "", fmt.Errorf("%q is not an http or https URL", address)
+	}
+	if host := u.Hostname(); bare && hasToken && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return "", fmt.Errorf("say https://%s, or http://%[1]s to send the token unencrypted", u.Host)
+	}
+	return strings.TrimRight(address, "/"), nil
+}
+
+// mayRepeat reports whether another attempt is safe, and could go better.
+func (c *Client) mayRepeat(err error, harmless bool) bool {
+	if e, ok := errors.AsType[noAnswerError](err); ok {
+		return (harmless || !Uncertain(err)) && !e.passedOn && (len(c.node.bases) > 1 || e.ofQuery && e.isBrokenConnection())
+	}
+	return code(err) == hrana.CodeNotApplied || harmless && code(err) == hrana.CodeOutcomeUnknown
+}
+
+// retry runs try, at one node after another, until it may not be repeated.
+func (c *Client) retry(ctx context.Context, harmless bool, try func() error) error {
 	var uncertain error // a later refusal says nothing about this attempt
+	var refusal error   // a node's, which says more than a dead address that comes last
 	for attempt := 1; ; attempt++ {
+		turn := c.node.turn.Load()
 		err := try()
 		if err == nil {
 			return nil
@@ -97,13 +138,18 @@ func retry(ctx context.Context, harmless bool, try func() error) error {
 		if Uncertain(err) {
 			uncertain = err
 		}
-		again := code(err) == hrana.CodeNotApplied ||
-			harmless && code(err) == hrana.CodeOutcomeUnknown
-		if !again || attempt == attempts {
+		if !c.mayRepeat(err, harmless) {
 			return cmp.Or(uncertain, err)
 		}
+		if code(err) != "" {
+			refusal = err
+		}
+		if attempt == attempts+len(c.node.bases)-1 {
+			return cmp.Or(uncertain, refusal, err)
+		}
+		c.node.leave(turn)
 		select {
-		case <-time.After(firstPause << (attempt - 1)):
+		case <-time.After(firstPause << min(attempt-1, attempts-2)):
 		case <-ctx.Done():
 			return cmp.Or(uncertain, context.Cause(ctx))
 		}
@@ -123,13 +169,13 @@ func (c *Client) callAs(ctx context.Context, x exchange, in, out any) (err error
 			return err
 		}
 	}
-	return retry(ctx, x.method == http.MethodGet || x.readOnly, func() error {
+	return c.retry(ctx, x.method == http.MethodGet || x.readOnly, func() error {
 		reply, err := c.node.fetch(ctx, x, body)
 		if err != nil || out == nil {
 			return err
 		}
 		if err := json.Unmarshal(reply, out); err != nil {
-			return fmt.Errorf("%s does not answer like a Flotilla node: %w", c.node.base, err)
+			return fmt.Errorf("%s does not answer like a Flotilla node: %w", c.node.base(), err)
 		}
 		return nil
 	})

@@ -73,7 +73,7 @@ func serve(t *testing.T, timeout time.Duration, node http.HandlerFunc) *Client {
 func answer(w http.ResponseWriter, status int, code string) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	fmt.Fprintf(w, `{"code":%q,"message":"%[1]s: no"}`, code)
+	fmt.Fprintf(w, `{"code":%q,"message":"%[1]s: no","error":"%[1]s: no"}`, code)
 }
 
 func TestARedirectIsNotFollowed(t *testing.T) {

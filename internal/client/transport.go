@@ -19,16 +19,26 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 )
 
-// A transport makes HTTP requests to one node. It knows how they fail, and nothing of the API's routes.
+// A transport makes HTTP requests to one node, and to the next once that fails. It knows how they
+// fail, and nothing of the API's routes.
 type transport struct {
-	base    string
+	bases   []string
+	turn    atomic.Int64 // counts the nodes that it has left
 	token   string
 	timeout time.Duration
 	http    *http.Client
 }
 
+func (t *transport) baseAt(turn int64) string { return t.bases[turn%int64(len(t.bases))] }
+
+func (t *transport) base() string { return t.baseAt(t.turn.Load()) }
+
+// leave goes on to the next node, unless another request has done so since that turn.
+func (t *transport) leave(turn int64) { t.turn.CompareAndSwap(turn, turn+1) }
+
 // An exchange is one request, and where its answer goes.
 type exchange struct {
+	base         string // set by send, if it is empty
 	method, path string
 	body         io.Reader
 	size         int64 // of body
@@ -43,13 +53,18 @@ type exchange struct {
 
 // send makes one request and copies the body of a successful response to x.out.
 func (t *transport) send(ctx context.Context, x exchange) error {
-	ctx, watch := t.watch(ctx, x.lengthy)
+	turn := t.turn.Load()
+	x.base = cmp.Or(x.base, t.baseAt(turn))
+	ctx, watch := t.watch(ctx, x)
 	defer watch.stop()
 	var connected atomic.Bool // until then, nothing can have reached a node
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { connected.Store(true) },
 	})
 	err := t.roundTrip(ctx, x, watch)
+	if errors.As(err, new(noAnswerError)) && x.base == t.baseAt(turn) {
+		t.leave(turn)
+	}
 	if err != nil && connected.Load() && x.method != http.MethodGet && !x.readOnly &&
 		!refused(err) {
 		return uncertainError{err}
@@ -62,7 +77,7 @@ func (t *transport) roundTrip(ctx context.Context, x exchange, watch *watchdog) 
 	if x.size > 0 {
 		body = watchedReader{x.body, watch}
 	}
-	request, err := http.NewRequestWithContext(ctx, x.method, t.base+x.path, body)
+	request, err := http.NewRequestWithContext(ctx, x.method, x.base+x.path, body)
 	if err != nil {
 		return err
 	}
@@ -75,16 +90,16 @@ func (t *transport) roundTrip(ctx context.Context, x exchange, watch *watchdog) 
 	}
 	response, err := t.http.Do(request)
 	if err != nil {
-		return t.noAnswer(ctx, err)
+		return noAnswer(ctx, noAnswerError{node: x.base, ofQuery: x.readOnly, cause: err})
 	}
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
-		return t.refusal(response)
+		return refusal(x.base, response)
 	}
 	// A proxy's sign-in page has status 200 too.
 	got, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
 	if got != cmp.Or(x.mediaType, "application/json") {
-		return fmt.Errorf("%s does not answer like a Flotilla node: it sent %q", t.base, got)
+		return fmt.Errorf("%s does not answer like a Flotilla node: it sent %q", x.base, got)
 	}
 	out := &watchedWriter{w: x.out, watch: watch}
 	size, err := io.Copy(out, response.Body)
@@ -92,32 +107,33 @@ func (t *transport) roundTrip(ctx context.Context, x exchange, watch *watchdog) 
 		err = checkSize(response, size)
 	}
 	if err != nil && out.err == nil {
-		return t.noAnswer(ctx, err)
+		return noAnswer(ctx, noAnswerError{node: x.base, ofQuery: x.readOnly, cause: err, passedOn: x.sized && size > 0})
 	}
 	return out.err
 }
 
-func (t *transport) noAnswer(ctx context.Context, err error) error {
-	if e, ok := errors.AsType[*url.Error](err); ok {
-		err = e.Err
+// noAnswer finds the real cause, which may be no fault of the node's.
+func noAnswer(ctx context.Context, e noAnswerError) error {
+	if inner, ok := errors.AsType[*url.Error](e.cause); ok {
+		e.cause = inner.Err
 	}
-	err = cmp.Or(context.Cause(ctx), err)
-	if errors.As(err, new(bodyError)) {
-		return err
+	e.cause = cmp.Or(context.Cause(ctx), e.cause)
+	if errors.As(e.cause, new(bodyError)) {
+		return e.cause
 	}
-	return noAnswerError{t.base, err}
+	return e
 }
 
-func (t *transport) refusal(response *http.Response) *Error {
+func refusal(base string, response *http.Response) *Error {
 	e := &Error{Status: response.StatusCode}
 	if to, err := response.Location(); err == nil && e.Status < http.StatusBadRequest {
 		e.Message = fmt.Sprintf("%s redirects to %s://%s; if that is the cluster, use that URL",
-			t.base, to.Scheme, to.Host)
+			base, to.Scheme, to.Host)
 		return e
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBody))
 	if json.Unmarshal(body, e) != nil || e.Message == "" {
-		e.Message = fmt.Sprintf("%s answered %s: %.100q", t.base, response.Status, body)
+		e.Message = fmt.Sprintf("%s answered %s: %.100q", base, response.Status, body)
 	}
 	return e
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -23,7 +24,7 @@ type watchdog struct {
 }
 
 // watch returns the context for one request.
-func (t *transport) watch(ctx context.Context, lengthy bool) (context.Context, *watchdog) {
+func (t *transport) watch(ctx context.Context, x exchange) (context.Context, *watchdog) {
 	w := &watchdog{began: time.Now()}
 	ctx, w.cancel = context.WithCancelCause(ctx)
 	go func() {
@@ -36,7 +37,7 @@ func (t *transport) watch(ctx context.Context, lengthy bool) (context.Context, *
 			switch silent := w.silence(); {
 			case silent < t.timeout:
 				wait = t.timeout - silent
-			case lengthy && silent/lengthyTimeouts < t.timeout && t.alive(ctx):
+			case x.lengthy && silent/lengthyTimeouts < t.timeout && t.alive(ctx, x.base):
 				wait = t.timeout
 			default:
 				w.cancel(fmt.Errorf("%w after %v", ErrTimeout, silent.Round(t.timeout)))
@@ -46,15 +47,28 @@ func (t *transport) watch(ctx context.Context, lengthy bool) (context.Context, *
 	return ctx, w
 }
 
-func (t *transport) alive(ctx context.Context) bool {
+// alive asks the node at an address, or for "" each in turn.
+func (t *transport) alive(ctx context.Context, base string) bool {
+	if base == "" {
+		return slices.ContainsFunc(t.bases, func(base string) bool { return t.alive(ctx, base) })
+	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	return t.send(ctx, exchange{method: http.MethodGet, path: "/healthz", out: io.Discard}) == nil
+	return t.send(ctx, exchange{base: base, method: http.MethodGet, path: "/healthz", out: io.Discard}) == nil
 }
 
 func (w *watchdog) stop() { w.cancel(nil) }
 
 func (w *watchdog) reset() { w.moved.Store(int64(time.Since(w.began))) }
+
+// awaitOutput has no time count until done is called.
+func (w *watchdog) awaitOutput() (done func()) {
+	w.writing.Store(true)
+	return func() {
+		w.reset()
+		w.writing.Store(false)
+	}
+}
 
 func (w *watchdog) silence() time.Duration {
 	if w.writing.Load() {
@@ -90,9 +104,7 @@ type watchedWriter struct {
 }
 
 func (w *watchedWriter) Write(p []byte) (n int, _ error) {
-	w.watch.writing.Store(true)
+	defer w.watch.awaitOutput()()
 	n, w.err = w.w.Write(p)
-	w.watch.reset()
-	w.watch.writing.Store(false)
 	return n, w.err
 }

@@ -169,6 +169,7 @@ func New(o Options) *Cluster {
 	}
 	o.Host.Subscribe(multiraft.Events{
 		Peer: c.peerChanged, Config: c.configChanged, Doubt: c.janitor.Doubt, SetAside: c.Copies.Review,
+		Arrived: c.janitor.CheckLater, Gone: o.Router.NoteGone,
 	})
 	return c
 }
@@ -193,13 +194,8 @@ func (c *Cluster) Run(ctx context.Context) error {
 	} else {
 		c.members.Begin()
 		wg.Go(func() { stop(c.bootstrap.InviteMates(ctx)) })
-		if c.secure {
-			wg.Go(func() { c.followRevocations(ctx) })
-		}
-		for _, part := range []interface{ Run(context.Context) }{
-			c.survey, c.keeper, c.janitor, c.Copies, c.hints, c.balancer,
-		} {
-			wg.Go(func() { part.Run(ctx) })
+		if c.members.AwaitServable(ctx) {
+			c.startUpkeep(ctx, &wg)
 		}
 	}
 	<-ctx.Done()
@@ -210,6 +206,17 @@ func (c *Cluster) Run(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+func (c *Cluster) startUpkeep(ctx context.Context, wg *sync.WaitGroup) {
+	if c.secure {
+		wg.Go(func() { c.followRevocations(ctx) })
+	}
+	for _, part := range []interface{ Run(context.Context) }{
+		c.survey, c.keeper, c.janitor, c.Copies, c.hints, c.balancer,
+	} {
+		wg.Go(func() { part.Run(ctx) })
+	}
 }
 
 // configChanged and peerChanged run on the engine's loop.
@@ -232,7 +239,7 @@ func (c *Cluster) peerChanged(_ string, up bool) {
 
 // Ready reports whether the node can serve or forward requests: it is a member, is not stopping,
 // and reaches another node and at least half of those in its cell that hold replicas. For a moment
-// after it starts it waits to hear from all of the cell.
+// after it starts it waits to hear from all of the cell, and to have them as keepers.
 func (c *Cluster) Ready() bool {
 	if !c.members.Served() || c.members.Stopping() {
 		return false
@@ -240,7 +247,8 @@ func (c *Cluster) Ready() bool {
 	mates := c.members.View().Mates
 	up := func(node string) bool { return c.env.Host.Peer(node) == multiraft.PeerUp }
 	if !slices.ContainsFunc(mates, func(mate string) bool { return !up(mate) }) {
-		return true
+		// A new node's first keeper is often one peer, whose failure would stop it until the others are listed too.
+		return c.members.ServedFor(time.Second) || !c.env.Host.Stats().Enlisting
 	}
 	return c.members.ServedFor(time.Second) && slices.ContainsFunc(mates, up) &&
 		health.Ready(append([]string{c.env.Self.Name}, mates...), c.keeper.Holders(), up)
@@ -265,6 +273,9 @@ func (c *Cluster) MoveToCell(ctx context.Context, name string, cell int) error {
 // Joined says what the node waits for, until it has been a working member.
 func (c *Cluster) Joined() error { return c.members.Check() }
 
+// Outdated is [members.Members.Outdated].
+func (c *Cluster) Outdated() error { return c.members.Outdated() }
+
 // Served reports whether the node has been a working member since it started.
 func (c *Cluster) Served() bool { return c.members.Served() }
 
@@ -287,6 +298,14 @@ func (c *Cluster) CheckDeadline(ctx context.Context, deadline string) error {
 
 // Observe counts one SQL request from a client. It takes no lock.
 func (c *Cluster) Observe(latency time.Duration) { c.survey.Traffic().Observe(latency) }
+
+// CellRequests returns how many of those the nodes of this one's cell have had in a second, as of some seconds ago.
+func (c *Cluster) CellRequests(ctx context.Context) (perSecond float64) {
+	for _, r := range c.survey.Refresh(ctx, survey.Interval) {
+		perSecond += r.Rates.Requests
+	}
+	return perSecond
+}
 
 // Fleet returns what work on all databases, such as a migration, needs of this node.
 func (c *Cluster) Fleet() Fleet { return Fleet{c.members, c.groups} }

@@ -106,12 +106,12 @@ func (c *Cluster) Allows(version format.Version) bool {
 	return v != nil && v.Allows(version)
 }
 
-// Issuer returns the [auth.Claims.Cluster] of the tokens that this node makes. Release 0.1.0 refuses any.
+// Issuer returns the [auth.Claims.Cluster] of the tokens that this node makes.
 func (c *Cluster) Issuer() string {
-	if !c.Allows(format.Third) {
-		return ""
+	if v := c.members.View(); v != nil {
+		return v.Revoked.Issuer(v.Cluster)
 	}
-	return c.members.View().Cluster
+	return ""
 }
 
 // KnownRevocations returns what this node judges tokens by. It follows the topology.

@@ -12,20 +12,24 @@ const LatestStamp = 200 * time.Millisecond
 // A Buffer takes changes from the engine's loop to a consumer, and never makes the loop wait for that.
 // Once it has reached its limit it drops them, which the consumer sees from the positions.
 type Buffer struct {
-	limit    int64
-	halfFull func()
-	pressed  chan struct{}
+	limit              int64
+	halfFull           func()
+	pressed, departing chan struct{}
 
-	mu     sync.Mutex
-	runs   []*Run
-	latest map[uint64]*Run // by group
-	size   int64
+	mu         sync.Mutex
+	runs       []*Run
+	latest     map[uint64]*Run // by group
+	size       int64
+	departures []*Departure
 }
 
 // NewBuffer returns a buffer of about limit bytes, which one large change may exceed. It calls halfFull,
 // which must not block, when it had better be emptied.
 func NewBuffer(limit int64, halfFull func()) *Buffer {
-	return &Buffer{limit: limit, halfFull: halfFull, pressed: make(chan struct{}, 1), latest: map[uint64]*Run{}}
+	return &Buffer{
+		limit: limit, halfFull: halfFull, latest: map[uint64]*Run{},
+		pressed: make(chan struct{}, 1), departing: make(chan struct{}, 1),
+	}
 }
 
 // Now returns the present, as the Time of a change.
@@ -71,9 +75,11 @@ func (b *Buffer) Take() []*Run {
 }
 
 // Press tells the consumer that the log needs the room of changes which are not released yet.
-func (b *Buffer) Press() {
+func (b *Buffer) Press() { ring(b.pressed) }
+
+func ring(bell chan struct{}) {
 	select {
-	case b.pressed <- struct{}{}:
+	case bell <- struct{}{}:
 	default:
 	}
 }

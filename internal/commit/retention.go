@@ -9,8 +9,8 @@ const (
 	BestEffort Retention = iota
 	// UntilReleased keeps each in the logs of a majority of its voters, which is where its commit has put it, until
 	// the consumer has released it. So whoever leads next can reach it. Till then no replica gives it up: not
-	// for a checkpoint, a stop, a move or a copy of the file. A log that needs its room calls [Buffer.Press], and gives
-	// it up only if the disk is full or the consumer does not answer.
+	// for a checkpoint, a stop, a move or a copy of the file. A log that needs its room calls [Buffer.Press], and refuses
+	// writes before it gives any up, unless the consumer does not answer.
 	UntilReleased
 	// NoConsumer spends no memory on them.
 	NoConsumer

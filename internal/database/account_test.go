@@ -130,10 +130,10 @@ func TestOfTwoTransactionsThatKeepOthersOutTheYoungerEnds(t *testing.T) {
 	for group := uint64(2); group <= 3; group++ {
 		h.await("a day has passed", func() bool {
 			t := h.m.tenants[group]
-			if t.state == resting {
-				t.lookedAt -= 24 * time.Hour
+			if t.slot.Resting() {
+				t.hoarding.lookedAt -= 24 * time.Hour
 			}
-			return t.state == resting
+			return t.slot.Resting()
 		})
 	}
 	h.client().check(reply, "ok")
@@ -202,7 +202,7 @@ func TestResultsThatWaitForTheirCommitBorrowFromTheNode(t *testing.T) {
 	}
 	h.await("all have run", func() bool {
 		t := h.m.tenants[1]
-		return t.state == resting && len(t.inbox)+t.backlog == 0
+		return t.slot.Resting() && t.slot.Queued() == 0
 	})
 	h.set(func() { h.paused = false })
 	held, applied := 0, []string{"1"}
@@ -257,7 +257,7 @@ func TestAParkedTransactionDoesNotKeepOthersReadsOut(t *testing.T) {
 	keeper, other := h.client(), h.clientOf(2)
 	keeper.expect("ok ok", "BEGIN", megabytes(10))
 	other.expect("ok", megabytes(10)) // which parks it
-	aDayPasses := func() { h.atRest(func(t *tenant) { t.lookedAt -= 24 * time.Hour }) }
+	aDayPasses := func() { h.atRest(func(t *tenant) { t.hoarding.lookedAt -= 24 * time.Hour }) }
 	aDayPasses()
 	keeper.expect("1", "SELECT 1")
 
@@ -278,7 +278,7 @@ func TestATransactionDoesNotKeepMostOfWhatABusyNodeLends(t *testing.T) {
 	keeper := h.client()
 	refusedForADay := func() {
 		node.Borrow(0, 1<<30)
-		h.atRest(func(t *tenant) { t.lookedAt -= 24 * time.Hour })
+		h.atRest(func(t *tenant) { t.hoarding.lookedAt -= 24 * time.Hour })
 	}
 	keeper.expect("ok ok", "BEGIN", megabytes(8))
 	refusedForADay()
@@ -297,7 +297,7 @@ func TestTransactionsDoNotKeepTogetherMostOfWhatABusyNodeLends(t *testing.T) {
 	keeper, other := h.client(), h.clientOf(2)
 	refusedForADay := func() {
 		node.Borrow(0, 1<<30)
-		h.atRest(func(t *tenant) { t.lookedAt -= 24 * time.Hour })
+		h.atRest(func(t *tenant) { t.hoarding.lookedAt -= 24 * time.Hour })
 	}
 	other.expect("ok ok ok", "CREATE TABLE bulk(b)", "BEGIN", megabytes(18))
 	keeper.expect("ok ok ok", "CREATE TABLE bulk(b)", "BEGIN", megabytes(16))

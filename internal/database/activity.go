@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -47,6 +48,8 @@ type watch struct {
 	// sender is the call's origin, if another attempt at the call could write whatever becomes of txn.
 	sender Origin
 	sql    []byte // points into the call
+	// series takes its place while one runs. It has the text of each statement.
+	series [][]byte
 	// began is when the call did, and lap when its latest statement began or ended.
 	began, lap time.Duration
 	timing     bool  // a statement has begun and not ended
@@ -108,7 +111,7 @@ func (x *executor) show(t *tenant, j *job) {
 	if t.suspended.ends(j, w.write) {
 		w.ended = errSuspended
 	} else if x.txn != nil && x.txn.fate.is(endedByOperator) {
-		w.ended = errTransactionLost // as if the call had come a moment later
+		w.ended = stream.ErrLost // as if the call had come a moment later
 	} else {
 		w.ended = w.judge()
 	}
@@ -124,9 +127,9 @@ func (x *executor) hide(open *transaction) error {
 	w.Lock()
 	defer w.Unlock()
 	w.ended = cmp.Or(w.ended, w.judge())
-	goesOn := open != nil && w.txn != nil && w.txn.step.txn == open.step.txn
+	goesOn := open != nil && w.txn != nil && w.txn.step.Txn == open.step.Txn
 	if w.txn != nil && !goesOn && x.halt == nil && !w.txn.fate.decide(endedByClient) {
-		w.ended = cmp.Or(w.ended, error(errTransactionLost))
+		w.ended = cmp.Or(w.ended, error(stream.ErrLost))
 	}
 	if open != nil {
 		if goesOn && w.txn.fate != nil {
@@ -146,7 +149,7 @@ func (x *executor) hide(open *transaction) error {
 		}
 	}
 	w.call.listing = listing{w.id, w.began}
-	w.conn, w.call, w.tenant, w.txn, w.sql = nil, nil, nil, nil, nil
+	w.conn, w.call, w.tenant, w.txn, w.sql, w.series = nil, nil, nil, nil, nil, nil
 	return w.ended
 }
 
@@ -154,22 +157,54 @@ func (x *executor) beginStatement(sql []byte) {
 	w := &x.watch
 	x.endStatement()
 	w.Lock()
-	w.sql, w.timing = sql[:min(len(sql), maxShownSQL)], true
+	w.sql, w.timing = shown(sql), true
 	w.Unlock()
 }
 
 // endStatement returns how long the statement has taken, if one has begun, and reports a slow one.
 func (x *executor) endStatement() time.Duration {
-	w, o := &x.watch, &x.m.options
+	w := &x.watch
 	if !w.timing {
 		return 0
 	}
 	now := x.m.now()
 	took := now - w.lap
-	if w.lap, w.timing = now, false; o.SlowStatement > 0 && took >= o.SlowStatement && !w.call.System {
-		o.OnSlow(Activity{Group: w.call.Group, SQL: string(w.sql), Age: took})
-	}
+	w.lap, w.timing = now, false
+	x.reportIfSlow(w.sql, took)
 	return took
+}
+
+func (x *executor) reportIfSlow(sql []byte, took time.Duration) {
+	if o, call := &x.m.options, x.watch.call; o.SlowStatement > 0 && took >= o.SlowStatement && !call.System {
+		o.OnSlow(Activity{Group: call.Group, SQL: string(shown(sql)), Age: took})
+	}
+}
+
+func shown(sql []byte) []byte { return sql[:min(len(sql), maxShownSQL)] }
+
+// beginSeries is beginStatement for x.series, which times its own statements.
+func (x *executor) beginSeries() {
+	w := &x.watch
+	x.endStatement()
+	w.Lock()
+	w.series = x.seriesSQL
+	w.Unlock()
+}
+
+func (x *executor) endSeries(last int) {
+	w := &x.watch
+	w.Lock()
+	w.sql, w.series = shown(w.series[last]), nil
+	w.Unlock()
+	w.lap = x.m.now()
+}
+
+// runningSQL needs the lock, and a call. For a moment, the position may be that of the connection's last series.
+func (w *watch) runningSQL() []byte {
+	if w.series == nil {
+		return w.sql
+	}
+	return shown(w.series[min(w.conn.SeriesPosition(), len(w.series)-1)])
 }
 
 // end needs the lock, and a call.
@@ -207,6 +242,7 @@ func (t *tenant) eachTransaction(visit func(txn *transaction, r *reader)) {
 func (t *tenant) cancelTransaction(txn *transaction, r *reader) bool {
 	if r != nil {
 		r.lost = true
+		t.m.losses.note(txn.step.Txn, wasCancelled)
 	}
 	t.m.schedule(t, t.m.now())
 	return txn.fate.decide(endedByOperator)
@@ -228,7 +264,7 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 			w.id = rand.Uint64() | 1
 		}
 		m.listed[w.call] = w.id
-		a.ID, a.SQL, running[w.id] = w.id, string(w.sql), true
+		a.ID, a.SQL, running[w.id] = w.id, string(w.runningSQL()), true
 		found = append(found, a)
 	})
 	for _, t := range m.tenants {
@@ -242,7 +278,7 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 	return found
 }
 
-func (txn *transaction) listedAs() uint64 { return cmp.Or(txn.id, txn.step.txn) }
+func (txn *transaction) listedAs() uint64 { return cmp.Or(txn.id, txn.step.Txn) }
 
 // senderOf returns who might begin an idle transaction anew. This node's own router will not, once it has the response.
 func (m *Manager) senderOf(txn *transaction) Origin {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
@@ -98,10 +99,10 @@ func TestATransactionThatHasCommittedIsNotCancelled(t *testing.T) {
 	open := h.awaitActivity("INSERT INTO t VALUES (2)", true)
 	h.await("it rests", func() bool {
 		tenant := h.m.tenants[1]
-		if tenant.state == resting {
+		if tenant.slot.Resting() {
 			tenant.leadership = slowToCommit{tenant.leadership, sync.OnceFunc(func() { close(reached); <-goOn })}
 		}
-		return tenant.state == resting
+		return tenant.slot.Resting()
 	})
 	reply := c.send("COMMIT")
 	if <-reached; h.m.Cancel(open.ID) != nil {
@@ -243,7 +244,7 @@ func TestResultsSayWhatAStatementTookAndSlowOnesAreReported(t *testing.T) {
 
 func TestStatisticsTakeNoRoomUnderAKey(t *testing.T) {
 	step := `"},{"cols":[],"rows":[],"affected_row_count":1,"rows_read":0,"rows_written":1,"query_duration_ms":0,"last_insert_rowid":"7`
-	if short := abbreviate(nil, []byte(strings.Repeat(step, 5))); len(short) != 10 {
+	if short := keys.Abbreviate(nil, []byte(strings.Repeat(step, 5))); len(short) != 10 {
 		t.Errorf("%q", short)
 	}
 }

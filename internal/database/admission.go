@@ -3,9 +3,11 @@ package database
 import (
 	"bytes"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database/scheduler"
 )
 
-// The bounds of admission. A call that would pass one is refused at once with NotApplied.
+// The bounds of admission. A call that would pass one is refused at once with NotApplied. Package scheduler has those of time.
 const (
 	// Unanswered calls of one database, and their bodies. Its first call may be of any size.
 	maxCalls     = 2048
@@ -14,17 +16,6 @@ const (
 	maxNodeBytes   = 256 << 20
 	fairShareBytes = 256 << 10
 
-	// The node is overloaded once no turn has begun within promptLag for burstTime. A shorter
-	// hitch, such as a collection or a busy disk, is better waited out than refused.
-	promptLag = 20 * time.Millisecond
-	burstTime = 800 * time.Millisecond
-	// So is beginning to lead many databases, after a failover or on a cold node. Each one before
-	// the node is overloaded puts that off until warmUpTime later.
-	warmUpTime = 600 * time.Millisecond
-	// Then a database that has calls waiting may not add one that would wait longer than
-	// shedDelay. Those that send most are refused first, and a quiet one never.
-	shedDelay    = 80 * time.Millisecond
-	callsPerTurn = 16 // roughly
 	// When databases wait this long for a turn, one that is open may add only its first.
 	maxLag = time.Second
 	// Calls wait in the rounds too, where no lag shows it. A node that is swamped there shares so many
@@ -37,14 +28,14 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 	if m.closed {
 		return nil, Reply{Status: NotLeader}
 	}
-	t := m.tenants[c.Group]
-	lag := m.ready.lag(t, now)
-	quiet := t != nil && t.calls.Load() == 0
-	if lag > maxLag && !quiet || t == nil && !c.System && m.residence.full(len(m.tenants)) {
-		return nil, m.shed()
-	}
+	t, timed := m.tenants[c.Group], !m.options.patient
 	if t == nil {
+		if timed && m.scheduler.Lag(nil, now) > maxLag || !c.System && m.residence.full(len(m.tenants)) {
+			return nil, m.shed()
+		}
 		t = m.open(c.Group, now)
+	} else if timed && t.calls.Load() > 0 && m.scheduler.Lag(&t.slot, now) > maxLag {
+		return nil, m.shed()
 	}
 	if !c.System {
 		m.residence.usedAt = now
@@ -55,30 +46,25 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 		// The calls that wait for a transaction must not keep it from ending.
 	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
 		return nil, notApplied(databaseOverloaded)
-	case m.overloaded(now) && t.expectedDelay(lag) > shedDelay,
+	case timed && m.scheduler.ShedsForCPU(&t.slot, now),
 		m.beyondShare(calls) && c.Stage == First && !c.System,
-		m.disk.refuses(t.diskCost, now, len(t.inbox)+t.backlog),
+		timed && m.scheduler.ShedsForDisk(&t.slot, now),
 		size > fairShareBytes && m.callBytes.Load() > maxNodeBytes:
 		return nil, m.shed()
 	}
 	return t, Reply{}
 }
 
-func (m *Manager) overloaded(now time.Duration) bool {
-	lateFor := now - m.caughtUp
-	return lateFor > burstTime && now >= m.settlingUntil || lateFor > burstTime+warmUpTime
-}
-
 // beyondShare reports whether the node is swamped, and a database with so many unanswered calls has its share.
 func (m *Manager) beyondShare(calls int64) bool {
 	most := int64(swampedCalls * m.options.Workers)
-	return m.calls.Load() >= most && calls >= max(most/int64(len(m.tenants)), 1) && m.host.Swamped()
+	return m.calls.Load() >= most && calls >= shareOf(most, int64(len(m.tenants))) && m.host.Swamped()
 }
 
-func (m *Manager) noteLeadership(now time.Duration) {
-	if now-m.caughtUp <= burstTime {
-		m.settlingUntil = now + warmUpTime
-	}
+// shareOf divides calls among databases. Up to three times as many are shared if that fills their turns, since a
+// node that is refusing calls can least afford turns of a few.
+func shareOf(calls, databases int64) int64 {
+	return max(calls/databases, min(3*calls/databases, scheduler.FullTurn), 1)
 }
 
 func (m *Manager) shed() Reply {
@@ -105,12 +91,13 @@ func HasBaton(body []byte) bool {
 }
 
 func (m *Manager) open(group uint64, now time.Duration) *tenant {
-	t := &tenant{m: m, group: group, slot: slot{usedAt: now}, debts: debts{m: m}}
-	t.large.t, t.bulk.t = t, t
+	t := &tenant{m: m, group: group, debts: debts{m: m}}
+	t.slot.Database, t.usedAt = t, now
+	t.large.t, t.bulk.t, t.sharing.t = t, t, t
 	t.snapshots.t = t
 	t.snapshots.pool.Size, t.snapshots.pool.Within = m.options.pool.Size/readersShare, m.options.pool
 	m.tenants[group] = t
-	m.shelf.handBack(t)
+	t.clients = m.clients.take(group)
 	m.residence.book(t, minFootprint)
 	m.metrics.openings.Inc()
 	if !m.sweeping {

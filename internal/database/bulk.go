@@ -62,12 +62,12 @@ func (b *bulkAccount) yield(j *job) bool {
 		return false
 	}
 	b.yielded = j
-	b.t.queue.pushFront(j)
+	b.t.queue.PushFront(j)
 	return true
 }
 
 // yielding reports whether such a call is the next.
-func (b *bulkAccount) yielding() bool { return b.t.queue.len() > 0 && b.t.queue.peek() == b.yielded }
+func (b *bulkAccount) yielding() bool { return b.t.queue.Len() > 0 && b.t.queue.Peek() == b.yielded }
 
 // mayGetStuck reports whether a call is a read that should not begin on the writer.
 func (b *bulkAccount) mayGetStuck(x *executor, j *job) bool {

@@ -67,10 +67,11 @@ func TestOnlyWritesThatFollowBulkWorkStandInItsLine(t *testing.T) {
 			{0, smallWrite, true}, {0, smallWrite, false}, {0, bulkWrite, false}, {bulkMemory, smallWrite, false},
 		} {
 			time.Sleep(step.after + time.Millisecond)
-			began := h.m.now()
+			var before int
+			h.atRest(func(*tenant) { before = h.m.scheduler.Stats().BulkTurns })
 			h.expect("ok", step.sql)
 			h.atRest(func(*tenant) {
-				if bulk := h.m.ready.bulkAt >= began; bulk != step.bulk {
+				if bulk := h.m.scheduler.Stats().BulkTurns > before; bulk != step.bulk {
 					t.Errorf("call %d stood with the bulk work: %v", i, bulk)
 				}
 			})
@@ -83,10 +84,11 @@ func TestSmallCallsPassBulkWork(t *testing.T) {
 	for _, known := range []bool{true, false} {
 		h := withSmallAccount(t, Options{IdleTimeout: time.Hour})
 		h.freeze()
-		h.atRest(func(t *tenant) { t.bulky = known })
+		h.atRest(func(t *tenant) { t.slot.Bulk = known })
 		bulk := h.client().send(bulkWrite)
 		h.await("the bulk work has waited for long", func() bool {
 			m, now := h.m, h.m.now()
+			m.options.patient = false
 			m.schedule(m.tenants[1], now)
 			more, _ := m.admit(&Call{Group: 1}, now+2*maxLag)
 			if small, _ := m.admit(&Call{Group: 2}, now+2*maxLag); more != nil || small == nil {

@@ -2,6 +2,7 @@ package database
 
 import (
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 )
@@ -20,6 +21,9 @@ const (
 	Socket
 )
 
+// MaxSocketStore is how much SQL a Socket call may store.
+const MaxSocketStore = stream.MaxSocketStore
+
 // CodeDeferred fails a request that was not run, as were none of those behind it.
 const CodeDeferred = "DEFERRED"
 
@@ -35,21 +39,27 @@ type Call struct {
 	// ReadOnly refuses every write.
 	ReadOnly bool
 	// Epoch is the database's when the caller's token was made, and any other revokes the token.
-	// Zero, for administrators and insecure clusters, skips that check.
+	// Zero, for administrators, services and insecure clusters, skips that check.
 	Epoch int64
+	// Service says that the caller has no Epoch, and yet is suspended and billed like one that has. NoDDL refuses
+	// whatever changes the schema. Both need format.Fourth.
+	Service, NoDDL bool
 	// Token is judged again where the call runs: see tokens.go.
 	Token auth.Identity
 	// System marks Flotilla's own SQL, which may write the reserved libsql_flotilla_* tables.
 	System bool
-	Stage  Stage
+	// OwnClient says that one of Flotilla's own clients has sent it, about which nothing is guessed. It needs format.Fourth.
+	OwnClient bool
+	// Actor is the subject of the caller's token, for the change feed. FeedOrder is for a System call: either feed.Reading,
+	// or a feed.Order to carry out once the call has committed a transaction. Both need format.Fourth.
+	Actor, FeedOrder string
+	Stage            Stage
 	// Referral is for a Visiting call that is in no transaction.
 	Referral Referral
 	// Ticket, unless it is zero, names this attempt at the call, so that its outcome can be found out.
 	Ticket receipts.Ticket
 	Origin Origin
-	// OldNodes says that a node of release 0.1.0 may get the stream's next call. It does not travel between nodes.
-	OldNodes bool
-	barred   bool // see [Bar]
+	barred bool // see [Bar]
 }
 
 // An Origin is the node that has sent an attempt at a call here, which may be this one, and its number for that.
@@ -88,6 +98,9 @@ const (
 	// attempt's response, and Void proves that it will never be applied. Other replies say nothing of it.
 	Inquiring
 )
+
+// isTenants reports whether an application makes the call, and not an operator.
+func (c *Call) isTenants() bool { return c.Epoch != 0 || c.Service }
 
 // revoked reports whether a database at this epoch refuses the caller's token.
 func (c *Call) revoked(epoch int64) bool { return c.Epoch != 0 && c.Epoch != epoch }

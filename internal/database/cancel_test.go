@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -75,7 +76,7 @@ func TestACallWhoseTransactionEndsOnItsWayIsNotApplied(t *testing.T) {
 	x.txn = &transaction{origin: origin{fate: new(fate)}}
 	x.txn.fate.decide(endedByOperator)
 	x.show(&tenant{m: x.m}, j)
-	if err := x.hide(nil); err != errTransactionLost {
+	if err := x.hide(nil); err != stream.ErrLost {
 		t.Errorf("it ends with %v", err)
 	}
 }
@@ -108,7 +109,7 @@ func TestACallAndItsTransactionKeepOneID(t *testing.T) {
 	x.watch.id = 7 // as a list gives it
 	x.hide(nil)
 	x.show(of, j)
-	open := &transaction{step: step{txn: 9}}
+	open := &transaction{step: stream.Step{Txn: 9}}
 	x.hide(open)
 	if open.listedAs() != 7 {
 		t.Errorf("after its second run, it has left %d open", open.listedAs())

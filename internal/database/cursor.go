@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/spool"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -20,13 +21,8 @@ const (
 	spooledPerLimit = 4
 )
 
-const (
-	// maxSpoolFiles is less than a database's share of files, or a call could be told to retry for ever.
-	// It matters only beside old nodes, which need one for each step.
-	maxSpoolFiles = 16
-	// smallStep is not worth spooling.
-	smallStep = 2 << 10
-)
+// smallStep is not worth spooling.
+const smallStep = 2 << 10
 
 var errCursorTooLarge = &sqlite.Error{Code: errResultTooLarge.Code,
 	Message: "the cursor's rows would pass their limit; ask for them in several parts. " +
@@ -42,6 +38,15 @@ func (c *Call) marked(mark string) bool {
 	return c.Kind == Socket && bytes.HasSuffix(c.Body, []byte(mark))
 }
 
+// spooling is an executor's part in that.
+type spooling struct {
+	files   []*spool.File
+	written int64        // to them
+	used    int64        // the same, after the last step that has succeeded
+	drain   func() error // moves the executor's output to one of them, while that has its rows
+	drained int          // of the present row
+}
+
 // A scratchSource is a head or a snapshot.
 type scratchSource interface {
 	Scratch(pages.Room) *pages.Scratch
@@ -53,24 +58,24 @@ func (m *Manager) OpenSpooled(id string) (io.ReadCloser, int64, error) { return 
 // maySpool needs the cluster's version, since the node that has the client must know what to do.
 func (x *executor) maySpool() bool {
 	c := x.call
-	return (c.Kind == Cursor || c.marked(cursorMark)) && len(x.spooled) < maxSpoolFiles && x.m.options.MayStage()
+	return (c.Kind == Cursor || c.marked(cursorMark)) && x.m.options.MayStage()
 }
 
 // crowds reports whether a step's rows should be spooled, with so many bytes more. The last eighth of the response is left
 // for further steps. Small ones stay there, so a result that fits takes few files, unless many have yet to come.
 func (x *executor) crowds(more int) bool {
 	size, limit := x.out.Len()+more, x.m.options.MaxResultSize
-	step, toCome := size-x.out.Settled(), x.steps-x.at.step
+	step, toCome := size-x.out.Settled(), x.steps-x.at.Step
 	if step > limit/64 {
 		return size > limit-limit/8
 	}
-	return step > smallStep && size > max(limit/2, limit-toCome*2*smallStep) && !x.call.OldNodes
+	return step > smallStep && size > max(limit/2, limit-toCome*2*smallStep)
 }
 
 // roomForValue is makeRoom for a value of a row. One that belongs in a file is never whole in memory.
 func (x *executor) roomForValue(size int) error {
-	switch spooling := x.drain != nil; {
-	case x.drained+x.out.Len()+size > x.m.options.MaxResultSize, !spooling && x.crowds(size) && x.maySpool():
+	switch spooling := x.spooling.drain != nil; {
+	case x.spooling.drained+x.out.Len()+size > x.m.options.MaxResultSize, !spooling && x.crowds(size) && x.maySpool():
 		return errResultTooLarge
 	case spooling:
 		return nil
@@ -89,25 +94,25 @@ func (x *executor) rowOrRest(s *sqlite.Stmt, width int) (ended bool, err error) 
 }
 
 func (x *executor) spoolRest(s *sqlite.Stmt, width int) error {
-	o, before := &x.m.options, x.spooledBytes
-	first := len(x.spooled) == 0 || x.call.OldNodes
+	o, before := &x.m.options, x.spooling.written
+	first := len(x.spooling.files) == 0
 	if first {
 		file, err := x.m.spool.Create(x.call.Group, x.source.Scratch(o.TempSpace.Take))
 		if err != nil {
 			return x.spoolFailed(err)
 		}
-		x.spooled, x.spooledUsed = append(x.spooled, file), before
+		x.spooling.files, x.spooling.used = append(x.spooling.files, file), before
 	}
-	file := x.spooled[len(x.spooled)-1]
+	file := x.spooling.files[len(x.spooling.files)-1]
 	err := x.rowsTo(file, s, width)
 	if err == nil {
 		err = x.spoolFailed(file.Flush())
 	}
 	if err == nil {
-		x.out.Spooled(hrana.Spooled{ID: file.ID, Node: o.Node, Size: x.spooledBytes - before, Skip: before - x.spooledUsed})
-		x.spooledUsed = x.spooledBytes
+		x.out.Spooled(hrana.Spooled{ID: file.ID, Node: o.Node, Size: x.spooling.written - before, Skip: before - x.spooling.used})
+		x.spooling.used = x.spooling.written
 	} else if first {
-		x.spooled = x.spooled[:len(x.spooled)-1]
+		x.spooling.files = x.spooling.files[:len(x.spooling.files)-1]
 		file.Close()
 	}
 	return err
@@ -124,25 +129,25 @@ func (x *executor) spoolFailed(err error) error {
 // rowsTo writes the current row and all further ones as the entries of a cursor.
 func (x *executor) rowsTo(w io.Writer, s *sqlite.Stmt, width int) (err error) {
 	o, response := &x.m.options, x.out
-	defer func() { x.out, x.drain, x.drained = response, nil, 0 }()
+	defer func() { x.out, x.spooling.drain, x.spooling.drained = response, nil, 0 }()
 	response.Trim()
 	x.out = hrana.Writer{}
 	x.out.Reset(nil, true)
-	x.drain = func() error {
+	x.spooling.drain = func() error {
 		n, err := w.Write(x.out.TakeRows())
-		if x.spooledBytes += int64(n); err != nil || x.spooledBytes > maxSpooled*int64(o.MaxResultSize) {
+		if x.spooling.written += int64(n); err != nil || x.spooling.written > maxSpooled*int64(o.MaxResultSize) {
 			return cmp.Or(x.spoolFailed(err), error(errCursorTooLarge))
 		}
-		x.drained += n
+		x.spooling.drained += n
 		x.conn.Excuse(o.MaxCallTime / spooledPerLimit * time.Duration(n) / time.Duration(o.MaxResultSize))
 		return nil
 	}
 	for more := true; more; more, err = s.Next() {
-		x.drained = 0
+		x.spooling.drained = 0
 		if err := x.row(s, width); err != nil {
 			return err
 		}
-		if err := x.drain(); err != nil {
+		if err := x.spooling.drain(); err != nil {
 			return err
 		}
 	}
@@ -152,7 +157,7 @@ func (x *executor) rowsTo(w io.Writer, s *sqlite.Stmt, width int) (err error) {
 // endSpooling closes the call's files if it has no response. Otherwise they are offered with its answer, however long
 // its commit takes. That goes for any answer, since a receipt may yet bring the response.
 func (x *executor) endSpooling(j *job, failure *error) {
-	for _, file := range x.spooled {
+	for _, file := range x.spooling.files {
 		if *failure != nil {
 			file.Close()
 			continue
@@ -163,5 +168,5 @@ func (x *executor) endSpooling(j *job, failure *error) {
 			done(r)
 		}
 	}
-	x.spooled, x.spooledBytes = nil, 0
+	x.spooling.files, x.spooling.written = nil, 0
 }

@@ -89,38 +89,36 @@ func TestSpooledRowsOutlastASlowCommit(t *testing.T) {
 	})
 }
 
-func TestTheStepsOfACursorShareAFileUnlessThereAreOldNodes(t *testing.T) {
+func TestTheStepsOfACursorShareAFile(t *testing.T) {
 	const rows = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 9) SELECT "
-	for _, old := range []bool{false, true} {
-		h := withTable(t, Options{MaxResultSize: 1 << 20, MayStage: func() bool { return true }, OldNodes: func() bool { return old }})
-		var steps []string
-		for i := range 200 {
-			sql := fmt.Sprintf("printf('%%3000d', %d) FROM n", i)
-			if i%10 == 5 {
-				sql = "iif(i < 9, printf('%3000d', 0), json('x' || i)) FROM n"
-			}
-			steps = append(steps, `{"stmt":{"sql":`+quote(rows+sql)+`}}`)
+	h := withTable(t, Options{MaxResultSize: 1 << 20, MayStage: func() bool { return true }})
+	var steps []string
+	for i := range 200 {
+		sql := fmt.Sprintf("printf('%%3000d', %d) FROM n", i)
+		if i%10 == 5 {
+			sql = "iif(i < 9, printf('%3000d', 0), json('x' || i)) FROM n"
 		}
-		reply := <-h.submit(Call{Kind: Cursor, Body: []byte(`{"batch":{"steps":[` + strings.Join(steps, ",") + `]}}`)})
-		files, step, got, parts := map[string]io.Reader{}, 0, 0, 0
-		for line := range bytes.Lines(reply.Body) {
-			fmt.Sscanf(string(line), `{"type":"step_begin","step":%d`, &step)
-			if spooled, ok := hrana.ParseSpooled(line); ok {
-				if parts++; files[spooled.ID] == nil {
-					file, _, err := h.m.OpenSpooled(spooled.ID)
-					if err != nil {
-						t.Fatal(err)
-					}
-					defer file.Close()
-					files[spooled.ID] = spool.Expand(file)
+		steps = append(steps, `{"stmt":{"sql":`+quote(rows+sql)+`}}`)
+	}
+	reply := <-h.submit(Call{Kind: Cursor, Body: []byte(`{"batch":{"steps":[` + strings.Join(steps, ",") + `]}}`)})
+	files, step, got, parts := map[string]io.Reader{}, 0, 0, 0
+	for line := range bytes.Lines(reply.Body) {
+		fmt.Sscanf(string(line), `{"type":"step_begin","step":%d`, &step)
+		if spooled, ok := hrana.ParseSpooled(line); ok {
+			if parts++; files[spooled.ID] == nil {
+				file, _, err := h.m.OpenSpooled(spooled.ID)
+				if err != nil {
+					t.Fatal(err)
 				}
-				line, _ = io.ReadAll(io.LimitReader(files[spooled.ID], spooled.Skip+spooled.Size))
-				line = line[spooled.Skip:]
+				defer file.Close()
+				files[spooled.ID] = spool.Expand(file)
 			}
-			got += bytes.Count(line, fmt.Appendf(nil, ` %d"}]}`, step))
+			line, _ = io.ReadAll(io.LimitReader(files[spooled.ID], spooled.Skip+spooled.Size))
+			line = line[spooled.Skip:]
 		}
-		if old && (len(files) != parts || parts < 2) || !old && (len(files) != 1 || got != 180*9) {
-			t.Errorf("with old nodes %v: %d rows, in %d parts of %d files", old, got, parts, len(files))
-		}
+		got += bytes.Count(line, fmt.Appendf(nil, ` %d"}]}`, step))
+	}
+	if len(files) != 1 || got != 180*9 {
+		t.Errorf("%d rows, in %d parts of %d files", got, parts, len(files))
 	}
 }

@@ -17,13 +17,10 @@ type debts struct {
 // A connection's first megabytes come from no pool, so that no small call is ever short of memory. But
 // thousands of transactions may be waiting for their clients. So what each keeps of those between two
 // calls is borrowed, beyond what an ordinary one needs, and the call that would keep too much is refused.
-const (
-	// betweenShare is their part of the node's memory. The readers of one database may have a
-	// readersShare of that.
-	betweenShare = 6
-	// freeBetween is not counted on the writer, and maxIdleReader not on a reader.
-	freeBetween = 512 << 10
-)
+// The readers of one database may have a readersShare of the budget for that.
+
+// freeBetween is not counted on the writer, and maxIdleReader not on a reader.
+const freeBetween = 512 << 10
 
 // keepBetween sets kept to what a connection keeps beyond free, and reports whether there is room for that.
 func (d *debts) keepBetween(kept *int64, conn *sqlite.Conn, free int64) bool {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -28,7 +29,7 @@ func (t *tenant) moveToReader(x *executor, j *job, locks bool) {
 	if x.stuck {
 		t.bulk.stuckUntil = t.m.now() + stuckMemory
 	}
-	txn, first := t.txn, step{}
+	txn, first := t.txn, stream.Step{}
 	if txn == nil && x.leftOpen && t.conn != nil && !x.pipeline.Closes() {
 		var err error
 		if first, err = x.firstStep(); err != nil {
@@ -36,21 +37,21 @@ func (t *tenant) moveToReader(x *executor, j *job, locks bool) {
 			return
 		}
 	}
-	if !t.divert(j) || txn == nil && first.txn == 0 {
+	if !t.divert(j) || txn == nil && first.Txn == 0 {
 		t.setTransaction(nil)
 		return
 	}
 	j.staysInLine = true
-	r, id := j.reader, first.txn
+	r, id := j.reader, first.Txn
 	if txn != nil {
-		id = txn.step.txn
+		id = txn.step.Txn
 	}
 	r.txn, r.first, r.leadership = txn, first, t.leadership
 	t.m.mu.Lock()
 	t.snapshots.enrol(r, id)
 	t.m.mu.Unlock()
 	if locks {
-		t.setTransaction(&transaction{step: step{txn: rand.Uint64() | 1}, idleFrom: t.m.now(), standsFor: r})
+		t.setTransaction(&transaction{step: stream.Step{Txn: rand.Uint64() | 1}, idleFrom: t.m.now(), standsFor: r})
 	} else {
 		r.unlocked.Store(true)
 		t.commit() // pins the state for which first was made
@@ -77,8 +78,8 @@ func (t *tenant) dropStandIn() {
 // Otherwise the transaction, if there is one, is now on the writer or lost.
 func (t *tenant) continueOnReader(x *executor, j *job) bool {
 	r, taken := t.snapshots.unpark(&x.stream, j)
-	if r == nil && x.stream.needsSnapshot {
-		t.takeSnapshot(j, x.stream.step)
+	if r == nil && x.stream.NeedsSnapshot {
+		t.takeSnapshot(j, x.stream.Step)
 		return true
 	}
 	if !taken {
@@ -93,6 +94,7 @@ func (t *tenant) continueOnReader(x *executor, j *job) bool {
 		r.start(j)
 		return true
 	case r.leadership != t.leadership:
+		t.m.losses.note(r.txn.step.Txn, leaderChanged)
 	case t.txn != nil && !locked:
 		if t.snapshots.park(r, j) {
 			t.waiting.push(j, x.pipeline.Closes())
@@ -102,6 +104,8 @@ func (t *tenant) continueOnReader(x *executor, j *job) bool {
 		if err := t.reopen(r.txn); err != nil {
 			t.disconnect()
 		}
+	default:
+		t.m.losses.note(r.txn.step.Txn, changedMeanwhile)
 	}
 	r.close()
 	return false

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -14,7 +15,7 @@ const (
 
 func (h *fakeHost) awaitUnlocked() {
 	h.tb.Helper()
-	h.await("a read runs without the lock", func() bool { return h.m.reads.Len() == 1 && !h.groups[1].leadership.held })
+	h.await("a read runs without the lock", func() bool { return h.m.scheduler.Reads() == 1 && !h.groups[1].leadership.held })
 }
 
 // reporting returns a stream whose deferred transaction has run a long read.
@@ -91,7 +92,7 @@ func TestAMovedTransactionThatWasCalledLostNeverCommits(t *testing.T) {
 		"an old baton": func(_ *fakeHost, old, _ *client) { old.expect("NOT_APPLIED", "COMMIT") },
 		// Another leader may have been asked meanwhile.
 		"a new leadership": func(h *fakeHost, _, _ *client) { h.depose(multiraft.ErrNotApplied, false) },
-		"a missing step":   func(_ *fakeHost, _, a *client) { a.baton = string(MarkGap([]byte(a.baton))) },
+		"a missing step":   func(_ *fakeHost, _, a *client) { a.baton = string(stream.MarkGap([]byte(a.baton))) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := withTable(t, Options{TransactionTimeout: time.Hour})
@@ -179,7 +180,7 @@ func TestNoOtherCallCommitsASnapshotsTransactionWithoutItsWrite(t *testing.T) {
 		a.expect("not_leader", "COMMIT")
 
 		unmarked := marked.again()
-		marked.baton = string(MarkGap([]byte(marked.baton)))
+		marked.baton = string(stream.MarkGap([]byte(marked.baton)))
 		marked.expect("not_leader", insertThree, "COMMIT")
 		unmarked.expect("not_leader", "COMMIT")
 	})

@@ -1,11 +1,9 @@
 package database
 
 import (
-	"encoding/binary"
 	"strings"
 	"testing"
 
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -179,33 +177,6 @@ func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
 	}
 	a.call.Group = 2
 	a.expect("bad_request", "SELECT 1")
-}
-
-func TestABatonWithAFlagOfALaterReleaseIsRefused(t *testing.T) {
-	var codec batonCodec
-	for flags, want := range map[int64]error{knownFlags &^ hasHome: nil, knownFlags + 1: errBaton} {
-		b := append(binary.AppendVarint([]byte{format.Baton, 0, 0, 0}, flags), 0, 0, 0, 0)
-		baton := batonEncoding.AppendEncode(nil, append(b, codec.sign(b, 1)...))
-		if err := codec.decode(new(stream), baton, 1); err != want {
-			t.Errorf("flags %b: %v", flags, err)
-		}
-	}
-}
-
-func FuzzBaton(f *testing.F) {
-	f.Add([]byte{format.Baton, 0, 0, 0, 0, 0, 0, 0, 2, 2, 'x'})
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		var codec batonCodec
-		var s, again stream
-		signed := append(payload[:len(payload):len(payload)], codec.sign(payload, 1)...)
-		if codec.decode(&s, batonEncoding.AppendEncode(nil, signed), 1) != nil {
-			return
-		}
-		err := codec.decode(&again, codec.encode(&s, 1), 1)
-		if err != nil || again.session != s.session || again.storedBytes != s.storedBytes {
-			t.Errorf("%+v came back as %+v, %v", s, again, err)
-		}
-	})
 }
 
 func TestFailure(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/database/spool"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -22,29 +24,7 @@ var (
 	errOutdated = &sqlite.Error{Code: hrana.CodeNotApplied,
 		Message: "this call ended a read-only transaction; send what follows it in the next"}
 
-	errTransactionLost = &sqlite.Error{Code: hrana.CodeNotApplied,
-		Message: "the stream's transaction has ended and changed nothing: it sat idle for too " +
-			"long, it outlasted --max-transaction-time, it kept memory that others needed, its token was revoked, " +
-			"an operator ended it, its leader changed, one of its calls failed, this baton was used before, or it " +
-			"wrote after a long read during which the database changed (BEGIN IMMEDIATE prevents that). " +
-			"Send ROLLBACK or close the stream, and start over"}
-	errCommitted = &sqlite.Error{Code: "TRANSACTION_COMMITTED",
-		Message: "this statement was not run, because an earlier call committed the stream's " +
-			"transaction. Do not start it over; send COMMIT or close the stream"}
-
-	errDeferred          = &sqlite.Error{Code: CodeDeferred, Message: "send this request in the next call"}
-	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",
-		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream, and start over"}
-
-	errNotUnicode = &sqlite.Error{Code: "SQLITE_MISMATCH",
-		Message: "the SQL or an argument has half of a surrogate pair, as if a string was cut inside a character"}
-
-	errSQLNotFound = &sqlite.Error{Code: "SQL_NOT_FOUND",
-		Message: "no SQL is stored under this id"}
-	errSQLExists = &sqlite.Error{Code: "SQL_ID_IN_USE",
-		Message: "SQL is already stored under this id; close it first"}
-	errSQLStoreFull = &sqlite.Error{Code: "SQL_STORE_TOO_MANY",
-		Message: "the stream stores too much SQL; close some"}
+	errDeferred = &sqlite.Error{Code: CodeDeferred, Message: "send this request in the next call"}
 )
 
 const (
@@ -115,7 +95,7 @@ var pipelines = sync.Pool{New: func() any { return new(hrana.Pipeline) }}
 // any node. The caller gets its baton back, marked, unless the call closed the stream.
 //
 // Without state it cannot tell whether an earlier attempt has committed the call's transaction. So
-// where NOT_APPLIED would be taken for the transaction's outcome, it says OUTCOME_UNKNOWN.
+// where a refusal would be taken for the transaction's outcome, it says OUTCOME_UNKNOWN.
 func Failure(c Call, code, message string) []byte {
 	return failAll(c, nil, 0, code, message)
 }
@@ -155,27 +135,21 @@ func failAll(c Call, rest *hrana.Omitted, requests int, code, message string) (r
 
 func failDecoded(p *hrana.Pipeline, c *Call, rest *hrana.Omitted, requests int, code, message string) []byte {
 	message = shorten(message)
-	closes, s := p.Baton == nil || p.Closes(), peekBaton(p.Baton)
-	s.carry(c)
-	had := s.takeMark(p)
-	intent := s.intent(p)
-	move := s.move(p, intent, code == hrana.CodeOutcomeUnknown)
-	var baton []byte
-	if m := s.markForRefusal(move, had, c); !p.Closes() && (len(p.Baton) > 0 || m > movedOn) {
-		baton = withMark(p.Baton, m)
-	}
+	closes, s := p.Baton == nil || p.Closes(), stream.Peek(p.Baton)
+	c.carry(&s)
+	had := s.TakeMark(p)
+	intent := s.Intent(p)
+	baton := s.BatonAfter(p, intent, stream.Refusal{Had: had, MayHaveRun: code == hrana.CodeOutcomeUnknown, Barred: c.barred})
 	// These clients choose their next statements by the answer to get_autocommit. To others its error shows
 	// that the whole call has failed.
-	tells := move == abandons || s.client.dropsStreams() || intent.Statements == 0 && !s.onSocket && p.Baton != nil
-	if s.asksOutcome(intent) && code == hrana.CodeNotApplied {
-		code, message = hrana.CodeOutcomeUnknown,
-			"cannot tell now whether the transaction has committed; ask again: "+message
-	}
-	if IsStreamKey(c.Key) && code == hrana.CodeNotApplied {
-		code, message = hrana.CodeOutcomeUnknown, MayBeRepeat+message
+	tells := s.Abandons(p) || c.client().DropsStreams() || intent.Statements == 0 && !s.OnSocket && p.Baton != nil
+	if refused := code == hrana.CodeNotApplied || code == hrana.CodeSuspended; refused && s.AsksOutcome(intent) {
+		code, message = inDoubtDespite(code, "cannot tell now whether the transaction has committed; ask again: ", message)
+	} else if refused && IsStreamKey(c.Key) {
+		code, message = inDoubtDespite(code, MayBeRepeat, message)
 	}
 	if c.endsAnotherStream(&s, p) {
-		code, message = errOtherStream.Code, errOtherStream.Message
+		code, message = stock.ErrOtherStream.Code, stock.ErrOtherStream.Message
 	}
 	answer := func(out *hrana.Writer, r *hrana.Request, terse bool) {
 		// Stored SQL dies with its stream. Clients send these requests without waiting for the
@@ -184,11 +158,11 @@ func failDecoded(p *hrana.Pipeline, c *Call, rest *hrana.Omitted, requests int, 
 		case closes && (t == hrana.Close || t == hrana.StoreSQL || t == hrana.CloseSQL):
 			out.OK(t)
 		case t == hrana.GetAutocommit && tells:
-			out.Autocommit(!InTransaction(baton))
+			out.Autocommit(!stream.InTransaction(baton))
 		case terse:
 			out.Fail(code, code)
 		default:
-			s.failRequest(out, r, code, message)
+			c.client().FailRequest(out, r, s.OnCursor, code, message)
 		}
 	}
 	var out hrana.Writer
@@ -207,6 +181,15 @@ func failDecoded(p *hrana.Pipeline, c *Call, rest *hrana.Omitted, requests int, 
 	return out.Finish(baton)
 }
 
+// inDoubtDespite replaces a refusal that would be taken for the outcome of an earlier attempt. It keeps the name of a
+// suspension, so that a client can stop asking.
+func inDoubtDespite(refusal, why, cause string) (code, message string) {
+	if refusal == hrana.CodeSuspended {
+		cause = refusal + ": " + cause
+	}
+	return hrana.CodeOutcomeUnknown, why + cause
+}
+
 // maxLoneCommit keeps OnlyCommits quick. It leaves room for a baton with some stored SQL.
 const maxLoneCommit = 64 << 10
 
@@ -223,7 +206,7 @@ func (c *Call) OnlyCommits() bool {
 	if decode(p, c) != nil {
 		return false
 	}
-	s := peekBaton(p.Baton)
-	return s.step.commitRow != 0 &&
-		slices.Equal(slices.Collect(s.verbs(p)), []sqlite.Verb{sqlite.Commit})
+	s := stream.Peek(p.Baton)
+	return s.Step.CommitRow != 0 &&
+		slices.Equal(slices.Collect(s.Verbs(p)), []sqlite.Verb{sqlite.Commit})
 }

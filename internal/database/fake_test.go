@@ -91,6 +91,13 @@ func newFakeOn(tb testing.TB, fs disk.FS, o Options) *fakeHost {
 	o.BatonKey, o.TempDir, o.Logger = []byte("key"), tb.TempDir(), slog.New(slog.DiscardHandler)
 	o.Workers = max(o.Workers, 1)
 	o.readPatience = cmp.Or(o.readPatience, time.Hour) // or a busy machine would reorder calls
+	if !inBubble() {
+		// A busy machine can use up any limit of the real clock. So a test has only those that it sets.
+		o.patient = true
+		for _, limit := range []*time.Duration{&o.TransactionTimeout, &o.IdleTimeout, &o.MaxCallTime, &o.writePatience} {
+			*limit = cmp.Or(*limit, 10*time.Minute)
+		}
+	}
 	h.m = newManager(h, o)
 	stop := make(chan struct{})
 	var loop sync.WaitGroup
@@ -119,6 +126,9 @@ func newFakeOn(tb testing.TB, fs disk.FS, o Options) *fakeHost {
 	return h
 }
 
+// inBubble reports whether the clock is that of package synctest, which begins in 2000.
+func inBubble() bool { return time.Now().Year() < 2020 }
+
 // putBehind has the Manager reach h through another host. Its first round may be under way.
 func (h *fakeHost) putBehind(front engine) {
 	h.m.mu.Lock()
@@ -138,6 +148,8 @@ func (h *fakeHost) Interactive() bool  { return false }
 func (h *fakeHost) Hurry()             {}
 func (h *fakeHost) LoopShare() float64 { return 0 }
 func (h *fakeHost) Swamped() bool      { return false }
+
+func (h *fakeHost) Beside(done func(error)) func(error) { return done }
 
 // set changes the host's behaviour. Once it has frozen the rounds, none is under way.
 func (h *fakeHost) set(change func()) {
@@ -267,6 +279,7 @@ func (t *fakeLeadership) Announce() multiraft.Commit { return multiraft.Commit{I
 
 func (t *fakeLeadership) Head() *pages.Head { return t.head }
 func (t *fakeLeadership) Count(int)         {}
+func (t *fakeLeadership) System() bool      { return false }
 
 func (t *fakeLeadership) Hold(held bool) { t.h.set(func() { t.held = held }) }
 func (t *fakeLeadership) Release()       { t.h.set(func() { t.lost = true; t.head.Close() }) }

@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 )
 
 func TestNoWriteCommitsThatGosPoolHasPartedFromItsBegin(t *testing.T) {
-	write := Call{Body: GoDriver.Sign(body("", insertTwo))}
+	write := Call{Body: stock.GoDriver.Sign(body("", insertTwo))}
 	begin := func(t *testing.T, timeout time.Duration) (*fakeHost, *client) {
 		h := withTable(t, Options{TransactionTimeout: timeout})
 		c := h.client()
-		c.expectFrom(GoDriver, "ok", "BEGIN")
+		c.expectFrom(stock.GoDriver, "ok", "BEGIN")
 		return h, c
 	}
 	refused := func(t *testing.T, reply Reply) {
@@ -24,24 +25,24 @@ func TestNoWriteCommitsThatGosPoolHasPartedFromItsBegin(t *testing.T) {
 	t.Run("another goroutine takes the connection", func(t *testing.T) {
 		h, c := begin(t, time.Minute)
 		waiting := h.submit(write)
-		c.expectFrom(GoDriver, "ok", closeStream)
+		c.expectFrom(stock.GoDriver, "ok", closeStream)
 		refused(t, <-waiting)
 		refused(t, <-h.submit(write))
-		h.client().check(h.submit(Call{Token: auth.Identity{Digest: 7}, Body: GoDriver.Sign(body("", "DELETE FROM t"))}), "ok")
-		h.client().expectFrom(GoDriver, "OUTCOME_UNKNOWN", "ROLLBACK")
+		h.client().check(h.submit(Call{Token: auth.Identity{Digest: 7}, Body: stock.GoDriver.Sign(body("", "DELETE FROM t"))}), "ok")
+		h.client().expectFrom(stock.GoDriver, "OUTCOME_UNKNOWN", "ROLLBACK")
 		h.client().check(h.submit(write), "ok")
 	})
 	t.Run("it is a BeginTx that was cancelled", func(t *testing.T) {
 		h, _ := begin(t, time.Second)
-		if reply := <-h.submit(write); reply.Message == meantForBareBegin {
+		if reply := <-h.submit(write); reply.Message == stock.MeantForBareBegin {
 			t.Error("a sound write was refused")
 		}
 	})
 	t.Run("it is a sql.Tx", func(t *testing.T) {
 		h, c := begin(t, time.Minute)
 		waiting := h.submit(write)
-		c.expectFrom(GoDriver, "ok", "COMMIT")
-		c.expectFrom(GoDriver, "ok", closeStream)
+		c.expectFrom(stock.GoDriver, "ok", "COMMIT")
+		c.expectFrom(stock.GoDriver, "ok", closeStream)
 		h.client().check(waiting, "ok")
 	})
 }

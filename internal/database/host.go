@@ -13,6 +13,7 @@ import (
 type engine interface {
 	Lead(group uint64, lost func(), done func(leadership, error))
 	PinAt(group uint64, at multiraft.Commit, done func(*pages.Snapshot, error))
+	Beside(done func(error)) func(error)
 	Kick()
 	Hurry()
 	Interactive() bool
@@ -25,6 +26,7 @@ type engine interface {
 type leadership interface {
 	Head() *pages.Head
 	Settings() multiraft.Settings
+	System() bool
 	Lost() bool
 	Admit(write bool) error
 	AdmitInPlace() error
@@ -67,7 +69,7 @@ func refusal(err error) Reply {
 		return Reply{Status: NotLeader,
 			Message: "too few of the database's replicas can be reached; retry later"}
 	case errors.Is(err, multiraft.ErrOverloaded):
-		return notApplied(nodeOverloaded)
+		return notApplied(writesOverloaded)
 	case errors.Is(err, multiraft.ErrDiskFull):
 		return notApplied(diskFull)
 	}
@@ -83,5 +85,11 @@ const (
 	noTime             = "the call ran out of time on a busy node; retry, or do less at once"
 	notReady           = "the database is still being brought up to date from its log; retry shortly"
 	nodeOverloaded     = "the node is overloaded; retry after a pause"
+	writesOverloaded   = "the node is overloaded with writes; retry after a pause"
 	databaseOverloaded = "the database has too many calls waiting; retry after a pause"
 )
+
+// Crowded reports whether the call was refused unread, because its database had too many others waiting.
+func (r *Reply) Crowded() bool {
+	return r.Status == NotApplied && (r.Message == nodeOverloaded || r.Message == databaseOverloaded)
+}

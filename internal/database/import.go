@@ -6,13 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/database/spent"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/scheduler"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
@@ -23,17 +26,14 @@ type ImportError struct{ Reason string }
 
 func (e *ImportError) Error() string { return "not a usable SQLite database: " + e.Reason }
 
-// The limits of checking a file.
+// The limits of checking a file. They count processor time, so that no file fails for what else the node does.
 const (
 	DefaultImportCheckTime = 20 * time.Second
 	importTimePerByte      = time.Second / (1 << 20) // on top of that
 )
 
-// maxImportedKeys bounds the index that the leader will keep in memory.
-const maxImportedKeys = 5_000_000
-
 // checking has a place for each file that is being checked, which takes a thread and some megabytes. The others wait.
-var checking = make(chan struct{}, 16*defaultWorkers())
+var checking = make(chan struct{}, 16*scheduler.DefaultWorkers())
 
 // CheckImport checks a file from outside, and makes it fit to be a replica. It takes whatever SQL
 // can have made of a database here. It returns an *ImportError if the fault is the file's. It does
@@ -57,17 +57,17 @@ func checkImport(f importFile, checkTime time.Duration) error {
 	defer func() { <-checking }()
 	outcome := make(chan error)
 	go func() {
-		thread := lockThread()
-		defer thread.release()
-		thread.lowerIfBusy(writerNiceness)
+		thread := scheduler.LockThread()
+		defer thread.Release()
+		thread.LowerIfBusy(scheduler.WriterNiceness)
 		outcome <- checkContent(f, f.Dir, limit, size < received)
 	}()
 	if err = <-outcome; err == schema.ErrSlowCheck {
 		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
-			"a node that is less busy or has a higher --import-check-time",
+			"a node that has a higher --import-check-time",
 			schema.ErrSlowCheck.Message, limit.Round(time.Second))}
 	}
-	// A busy node can run out of time or memory on a good file.
+	// A slow node can run out of time on a good file, and a busy one out of memory.
 	e, ok := err.(*sqlite.Error)
 	if ok && e != sqlite.ErrTimeLimit && e.Code != sqlite.CodeNoMemory {
 		_, message := describeError(e)
@@ -98,7 +98,9 @@ func removeChecksum(f sqlite.File) (int64, error) {
 // EditImport runs SQL with System access on a file that CheckImport has passed.
 func EditImport(f *disk.Temp, edit func(*sqlite.Conn) error) (err error) {
 	defer sqlite.Contain(&err)
-	err = asSystem(importFile{f}, FileOptions(f.Dir), DefaultImportCheckTime, edit)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	err = asSystem(importFile{f}, importOptions(f.Dir), DefaultImportCheckTime, edit)
 	return cmp.Or(f.Err(), err)
 }
 
@@ -143,8 +145,8 @@ func checkHeader(f sqlite.File, size int64) error {
 
 func checkContent(file sqlite.File, tempDir string, limit time.Duration, exported bool) (err error) {
 	defer sqlite.Contain(&err)
-	o := FileOptions(tempDir)
-	if err := sqlite.Verify(file, o, limit); err != nil {
+	o := importOptions(tempDir)
+	if err := verify(file, o, limit); err != nil {
 		return err
 	}
 	return asSystem(file, o, limit, func(conn *sqlite.Conn) error {
@@ -153,6 +155,18 @@ func checkContent(file sqlite.File, tempDir string, limit time.Duration, exporte
 		}
 		return checkUsable(conn)
 	})
+}
+
+// verify borrows a larger cache if the node can spare one. Each row is looked up in each of its table's indexes, and
+// with the usual cache two fifths of a large file's time go to reading their pages again.
+func verify(file sqlite.File, o sqlite.Options, limit time.Duration) error {
+	const mostCache = 96 << 20
+	if loan := min(file.Size()/2, mostCache); loan > int64(o.CacheSize) && machine.Account.Fits(2*loan) {
+		machine.Account.Book(loan)
+		defer machine.Account.Repay(loan)
+		o.CacheSize = int(loan)
+	}
+	return sqlite.Verify(file, o, limit)
 }
 
 // checkUsable spares a file that has Flotilla's own tables. Like one with a checksum it was exported,
@@ -168,6 +182,13 @@ func checkUsable(conn *sqlite.Conn) error {
 // FileOptions are the limits of work on a whole file, as for an import or an export.
 func FileOptions(tempDir string) sqlite.Options {
 	return sqlite.Options{MemoryLimit: defaultMaxMemory, CacheSize: 8 << 20, TempDir: tempDir}
+}
+
+// importOptions are for a goroutine that is locked to its thread.
+func importOptions(tempDir string) sqlite.Options {
+	o := FileOptions(tempDir)
+	o.CountsWork = true
+	return o
 }
 
 func asSystem(file sqlite.File, o sqlite.Options, limit time.Duration,
@@ -196,72 +217,23 @@ func checkReserved(conn *sqlite.Conn) error {
 		}
 	}
 	for _, o := range objects {
-		switch o.Name {
-		case keyTableName:
-			err = cmp.Or(err, trimKeys(conn))
-		case spent.Table:
-			err = cmp.Or(err, checkSpent(conn))
+		if sound, err := keys.Import(conn, o.Name); err != nil {
+			return err
+		} else if !sound {
+			return &ImportError{"its idempotency keys are not Flotilla's; empty " + o.Name}
 		}
 	}
-	return err
-}
-
-// keyTables are the definitions of the tables that a leader writes by itself, by name.
-var keyTables = map[string]string{keyTableName: createKeys, spent.Table: spent.Create}
-
-// keyTableSQL returns the definition that a table of this name must have, or "". It folds only ASCII,
-// as SQLite does. Any other letter that EqualFold takes is longer.
-func keyTableSQL(name string) string {
-	for table, sql := range keyTables {
-		if len(name) == len(table) && strings.EqualFold(name, table) {
-			return sql
-		}
-	}
-	return ""
+	return feed.Drop(conn)
 }
 
 func permitted(o schema.Object) bool {
 	switch {
-	case keyTableSQL(o.Name) != "":
-		return o.SQL == keyTableSQL(o.Name)
-	case keyTableSQL(o.Table) != "":
+	case keys.Definition(o.Name) != "":
+		return o.SQL == keys.Definition(o.Name)
+	case keys.Definition(o.Table) != "":
 		return false
 	case sqlite.IsReserved(o.Name) || sqlite.IsReserved(o.Table):
 		return o.Type == "index" || o.Type == "table" && strings.HasPrefix(o.SQL, "CREATE TABLE")
 	}
 	return !slices.ContainsFunc(o.Parents(), sqlite.IsReserved)
-}
-
-func foreignKeyTable(name string) error {
-	return &ImportError{"its idempotency keys are not Flotilla's; empty " + name}
-}
-
-func checkSpent(conn *sqlite.Conn) (err error) {
-	found := func(*sqlite.Stmt) { err = foreignKeyTable(spent.Table) }
-	queryErr := conn.Query(spent.FindUnsound, nil, found)
-	return cmp.Or(queryErr, err)
-}
-
-// trimKeys retires all but the newest keys. It is the range of ids that counts, since one summary
-// stands for many.
-func trimKeys(conn *sqlite.Conn) error {
-	var first, last int64
-	err := conn.Query("SELECT min(id), max(id) FROM "+keyTableName, nil, func(row *sqlite.Stmt) {
-		first, last = row.Column(0).Int, row.Column(1).Int
-	})
-	switch {
-	case err != nil:
-		return err
-	case first < 0 || last > math.MaxInt64/2:
-		return foreignKeyTable(keyTableName)
-	case last-first < maxImportedKeys:
-		return nil
-	}
-	k, now := &keyTable{conn: conn}, int64(0)
-	k.spent = spent.New(k.query)
-	err = k.query(lastKey, func(row *sqlite.Stmt) { now = row.Column(0).Int })
-	for more := true; more && err == nil; {
-		_, more, err = k.retire(last-maxImportedKeys, math.MaxInt64, now)
-	}
-	return err
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -87,7 +88,7 @@ func TestImportedFilesWork(t *testing.T) {
 	for _, setup := range []string{
 		"PRAGMA journal_mode = wal;", "PRAGMA page_size = 512;", "PRAGMA page_size = 65536;",
 		"PRAGMA auto_vacuum = full;", "PRAGMA encoding = 'utf-16';",
-		createKeys + "; CREATE TABLE libsql_flotilla_migrations(name TEXT PRIMARY KEY);",
+		keys.Create + "; CREATE TABLE libsql_flotilla_migrations(name TEXT PRIMARY KEY);",
 	} {
 		file, err := imported(t, foreignFile(t, setup+sample))
 		if err != nil {
@@ -128,7 +129,7 @@ func TestHostileFilesAreRefused(t *testing.T) {
 func FuzzImport(f *testing.F) {
 	const small = "PRAGMA page_size = 512;" + sample
 	f.Add(foreignFile(f, small))
-	f.Add(foreignFile(f, small+createKeys+"; INSERT INTO "+keyTableName+" VALUES (1, 2, 3, x'01')"))
+	f.Add(foreignFile(f, small+keys.Create+"; INSERT INTO "+keys.TableName+" VALUES (1, 2, 3, x'01')"))
 	f.Add(foreignFile(f, small+"CREATE VIRTUAL TABLE d USING fts5(a); INSERT INTO d VALUES ('x')"))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		file, err := imported(t, file)
@@ -149,7 +150,7 @@ func FuzzImport(f *testing.F) {
 func TestForgedKeyIDsCostNoMemory(t *testing.T) {
 	file, err := imported(t, foreignFile(t, fmt.Sprintf(
 		"%s; INSERT INTO %s VALUES (1, 1, 0, x'01'), (%d, 2, 0, x'01')",
-		createKeys, keyTableName, maxImportedKeys)))
+		keys.Create, keys.TableName, keys.MaxImported)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -215,7 +216,7 @@ func TestWhateverSQLMadeCanBeImported(t *testing.T) {
 			CREATE INDEX i ON u(1 || "paid"); ALTER TABLE u ADD paid; ALTER TABLE u DROP a`,
 		"a name that only Unicode takes for a reserved one": "CREATE TABLE libſql_flotilla_keys(a)",
 		"orphans": `PRAGMA foreign_keys = OFF; CREATE TABLE u(a REFERENCES t(a));
-			INSERT INTO u VALUES (7)`,
+			INSERT INTO u VALUES (7); PRAGMA foreign_keys = ON`,
 		"a reserved word in a column": `CREATE VIEW v AS SELECT 1 AS _flotilla;
 			CREATE TABLE u AS SELECT * FROM v; CREATE VIRTUAL TABLE s USING fts4(_flotilla)`,
 		"tables named like PRAGMAs": `CREATE TABLE pragma_table_xinfo(a);
@@ -287,13 +288,13 @@ func TestAnImportRunsNoEndlessExpression(t *testing.T) {
 func TestOfTooManyKeysTheNewestAreImported(t *testing.T) {
 	file, err := imported(t, foreignFile(t, fmt.Sprintf(
 		"%s; INSERT INTO %s(id) VALUES (1), (2), (%d)",
-		createKeys, keyTableName, maxImportedKeys+1)))
+		keys.Create, keys.TableName, keys.MaxImported+1)))
 	if err != nil {
 		t.Fatal(err)
 	}
 	h := newFake(t, Options{})
 	h.install(1, file)
-	h.expect("2", "SELECT min(id) FROM "+keyTableName)
+	h.expect("2", "SELECT min(id) FROM "+keys.TableName)
 }
 
 // Stock SQLite can leave some of these files without any damage, so those are mended and not refused.
@@ -462,5 +463,34 @@ func TestAUniqueIndexOnAFullTextTablesDataIsNotImported(t *testing.T) {
 	if _, err := imported(t, foreignFile(t, `CREATE VIRTUAL TABLE s USING fts5(a);
 		CREATE UNIQUE INDEX i ON s_docsize(sz); INSERT INTO s VALUES ('x')`)); err == nil {
 		t.Error("it was imported")
+	}
+}
+
+// A slowFile is one whose reader waits, as for a crowded processor or disk.
+type slowFile struct{ disk.File }
+
+func (slowFile) ReadCached([]byte, int64) bool { return false }
+
+func (f slowFile) ReadAt(p []byte, off int64) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return f.File.ReadAt(p, off)
+}
+
+func TestAnImportDoesNotFailForItsWaits(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "import.db")
+	file := foreignFile(t, `CREATE TABLE u(a UNIQUE);
+		WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 2000) INSERT INTO u SELECT randomblob(100) FROM n`)
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f := openTemp(t, path)
+	f.File = slowFile{f.File}
+	began := time.Now()
+	if err := CheckImport(f, 500*time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+	if limit := 500*time.Millisecond + time.Duration(len(file))*importTimePerByte; time.Since(began) < 2*limit {
+		t.Errorf("the check took %v, which does not try a limit of %v", time.Since(began), limit)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -41,7 +42,7 @@ func TestIntentFollowsTransactions(t *testing.T) {
 }
 
 // refuseFrom fails a call as a whole, as the node that accepts it would.
-func (c *client) refuseFrom(from Client, requests ...string) {
+func (c *client) refuseFrom(from stock.Client, requests ...string) {
 	response, err := hrana.ParseResponse(
 		Failure(Call{Body: from.Sign(body(c.baton, requests...))}, hrana.CodeNotApplied, "no leader"))
 	if c.baton = response.Baton; err != nil {
@@ -57,7 +58,7 @@ func TestTheCallBehindARefusedBeginIsRefused(t *testing.T) {
 			if used {
 				c.expect("1", all)
 			}
-			c.refuseFrom(AnyClient, begin...)
+			c.refuseFrom(stock.AnyClient, begin...)
 			marked := c.baton
 			c.expect("NOT_APPLIED", insertTwo)
 			c.expect("ok", getAutocommit)
@@ -66,7 +67,7 @@ func TestTheCallBehindARefusedBeginIsRefused(t *testing.T) {
 
 			c.baton = marked
 			c.expect("ok ok ok 1", "BEGIN", insertTwo, "ROLLBACK", all)
-			c.refuseFrom(Native, begin...)
+			c.refuseFrom(stock.Native, begin...)
 			c.expect("1", all)
 		}
 	}
@@ -110,7 +111,7 @@ func TestABusyTransactionEndsAtItsDeadline(t *testing.T) {
 func TestAHangUpEndsOnlyTheStepThatItNames(t *testing.T) {
 	h := withTable(t, Options{})
 	c := h.client()
-	hangUp := func(baton string) { <-h.submit(Call{Body: HungUp.Sign(body(baton, closeStream))}) }
+	hangUp := func(baton string) { <-h.submit(Call{Body: stock.HungUp.Sign(body(baton, closeStream))}) }
 	c.expect("ok", "BEGIN")
 	old := c.baton
 	c.expect("ok", insertTwo)

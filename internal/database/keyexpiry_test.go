@@ -2,6 +2,7 @@ package database
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -14,7 +15,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/flotilla-db/flotilla/internal/database/spent"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/keys/spent"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/machine"
@@ -53,7 +55,7 @@ func TestALateRepeatThatOvertakesIsRefusedToo(t *testing.T) {
 	}
 	defer conn.Close()
 	for key, want := range map[string]bool{"k": false, "next": false, "new": true} {
-		if got := (&keyTable{m: h.m, conn: conn}).lacks(key); got != want {
+		if got := keys.ForReader(&h.m.keys, conn).Lacks(key); got != want {
 			t.Errorf("%s is new: %v", key, got)
 		}
 	}
@@ -61,34 +63,34 @@ func TestALateRepeatThatOvertakesIsRefusedToo(t *testing.T) {
 
 func inMemory(file []byte) sqlite.Source { return bytes.NewReader(file) }
 
-// withRow returns a database in which another process has recorded the key "k" for insertTwo.
-func withRow(t *testing.T, header func(keyRecord) []byte) *fakeHost {
-	first := withTable(t, Options{})
-	c := first.keyed("k")
-	reply := <-c.send(insertTwo, closeStream)
-	hash := xxh3.HashString128("k")
-	var r keyRecord
-	conn, err := sqlite.Open(inMemory(first.export()), first.m.options.forWriter())
-	if err == nil {
-		defer conn.Close()
-		err = conn.QueryPrivate(selectKey, []sqlite.Value{sqlite.Int(1)}, func(row *sqlite.Stmt) {
-			r, _ = parseKeyRecord(row.Column(0).Bytes)
-		})
-	}
-	if err != nil {
-		t.Fatal(err)
+// withRow returns a database in which another process has recorded the key "k" for a statement, some time ago. It spells
+// the stored format out.
+func withRow(t *testing.T, kind byte, age time.Duration, sql string) *fakeHost {
+	reply := <-withTable(t, Options{}).client().send(sql, closeStream)
+	hash, le := xxh3.HashString128("k"), binary.LittleEndian
+	header := le.AppendUint64(le.AppendUint64([]byte{kind}, hash.Hi), xxh3.Hash(body("", sql, closeStream)))
+	header = binary.AppendUvarint(le.AppendUint32(header, 1), 1000) // the process, and its uptime
+	if kind != format.UndatedKeyRow {
+		header = binary.AppendUvarint(header, uint64(time.Now().Add(-age).UnixMilli()))
 	}
 	h := newFake(t, Options{})
 	h.install(1, foreignFile(t, fmt.Sprintf("CREATE TABLE t(a); %s; INSERT INTO %s VALUES (1, %d, 0, x'%x')",
-		createKeys, keyTableName, int64(hash.Lo), abbreviate(header(r), reply.Body))))
+		keys.Create, keys.TableName, int64(hash.Lo), keys.Abbreviate(header, reply.Body))))
 	return h
 }
 
+func TestAResultOfAnEarlierFormatKeepsItsRows(t *testing.T) {
+	t.Parallel()
+	const erase = "DELETE FROM t RETURNING a"
+	for _, kind := range []byte{format.UndatedKeyRow, format.KeyRow} {
+		c := withRow(t, kind, 0, erase).keyed("k")
+		c.call.Token.Digest = 7
+		c.expect("1 ok", erase, closeStream)
+	}
+}
+
 func TestAClockThatIsAheadEndsNoProtection(t *testing.T) {
-	h := withRow(t, func(r keyRecord) []byte {
-		r.wall -= uint64((365 * 24 * time.Hour).Milliseconds())
-		return r.appendHeader(nil)
-	})
+	h := withRow(t, format.KeyRow, 365*24*time.Hour, insertTwo)
 	for i := range 3 {
 		h.keyed("k").expect(tooLate, insertTwo, closeStream)
 		h.keyed(fmt.Sprint(i)).expect("ok ok", "UPDATE t SET a = a", closeStream)
@@ -98,12 +100,7 @@ func TestAClockThatIsAheadEndsNoProtection(t *testing.T) {
 }
 
 func TestAKeyOfAnEarlierReleaseStillProtects(t *testing.T) {
-	h := withRow(t, func(r keyRecord) []byte {
-		r.wall = 0
-		header := r.appendHeader(nil)
-		header[0] = format.UndatedKeyRow
-		return header[:len(header)-1]
-	})
+	h := withRow(t, format.UndatedKeyRow, 0, insertTwo)
 	h.keyed("k").expect("ok ok", insertTwo, closeStream)
 	exported := newFake(t, Options{})
 	exported.install(1, h.exportErased())
@@ -119,17 +116,17 @@ func TestAKeyOfAnEarlierReleaseStillProtects(t *testing.T) {
 func TestAFullDatabaseKeepsItsSpentKeys(t *testing.T) {
 	h := withTable(t, Options{})
 	h.set(func() { h.settings.MaxSize = 1 })
-	const rounds, keys = 6, 1000
-	for i := range rounds * keys {
-		if i%keys == 0 {
+	const rounds, each = 6, 1000
+	for i := range rounds * each {
+		if i%each == 0 {
 			h.age(time.Hour)
 		}
 		h.keyed(fmt.Sprint(i)).expect("ok ok", "UPDATE t SET a = a + 1", closeStream)
 	}
-	for i := range (rounds - 1) * keys {
+	for i := range (rounds - 1) * each {
 		h.keyed(fmt.Sprint(i)).expect(tooLate, "UPDATE t SET a = a + 1", closeStream)
 	}
-	if size := len(h.export()); size > spentSlack {
+	if size := len(h.export()); size > 2*int(keys.AfterChange) {
 		t.Errorf("the file has %d bytes", size)
 	}
 }
@@ -149,22 +146,22 @@ func deleteSecrets(h *fakeHost) (repeat []string) {
 func TestNoSQLReadsAStoredResult(t *testing.T) {
 	h := withTable(t, Options{})
 	repeat := deleteSecrets(h)
-	const keys, text = keyTableName, "CAST(record AS TEXT)"
-	h.expect("ok ok ok ok ok", "CREATE VIEW v AS SELECT * FROM "+keys,
+	const table, text = keys.TableName, "CAST(record AS TEXT)"
+	h.expect("ok ok ok ok ok", "CREATE VIEW v AS SELECT * FROM "+table,
 		"CREATE TABLE twin (id INTEGER PRIMARY KEY, hash INTEGER, at INTEGER, record BLOB)",
-		"CREATE TRIGGER g AFTER UPDATE ON t BEGIN INSERT OR REPLACE INTO twin SELECT * FROM "+keys+"; END",
-		"UPDATE t SET a = a", "INSERT OR REPLACE INTO twin SELECT * FROM "+keys)
+		"CREATE TRIGGER g AFTER UPDATE ON t BEGIN INSERT OR REPLACE INTO twin SELECT * FROM "+table+"; END",
+		"UPDATE t SET a = a", "INSERT OR REPLACE INTO twin SELECT * FROM "+table)
 	h.keyed("small").expect(secret+" ok", repeat...) // its statements are in the cache
 	attempts := []string{
-		"SELECT " + text + " FROM " + keys, "SELECT " + text + " FROM v", "SELECT " + text + " FROM twin",
+		"SELECT " + text + " FROM " + table, "SELECT " + text + " FROM v", "SELECT " + text + " FROM twin",
 		"SELECT CAST(RECORD AS TEXT) FROM main.[LIBSQL_FLOTILLA_KEYS]",
-		"SELECT " + text + " FROM (SELECT 1 AS record WHERE 0) FULL JOIN " + keys + " USING (record)",
-		"SELECT " + text + " FROM (SELECT 1 AS record WHERE 0) NATURAL RIGHT JOIN " + keys,
-		"SELECT " + text + " FROM (SELECT * FROM (SELECT 1 AS record WHERE 0) NATURAL FULL JOIN " + keys + ")",
-		"WITH w(a, b, c, record) AS (SELECT * FROM " + keys + ") SELECT " + text + " FROM w",
-		"SELECT 'combi' || 'nation' FROM " + keys + " WHERE instr(record, '1234') OR length(record) > 0",
+		"SELECT " + text + " FROM (SELECT 1 AS record WHERE 0) FULL JOIN " + table + " USING (record)",
+		"SELECT " + text + " FROM (SELECT 1 AS record WHERE 0) NATURAL RIGHT JOIN " + table,
+		"SELECT " + text + " FROM (SELECT * FROM (SELECT 1 AS record WHERE 0) NATURAL FULL JOIN " + table + ")",
+		"WITH w(a, b, c, record) AS (SELECT * FROM " + table + ") SELECT " + text + " FROM w",
+		"SELECT 'combi' || 'nation' FROM " + table + " WHERE instr(record, '1234') OR length(record) > 0",
 		"CREATE TABLE copy AS SELECT * FROM v", "SELECT " + text + " FROM copy",
-		"UPDATE t SET a = a RETURNING (SELECT group_concat(" + text + ") FROM " + keys + ")",
+		"UPDATE t SET a = a RETURNING (SELECT group_concat(" + text + ") FROM " + table + ")",
 		"CREATE VIRTUAL TABLE f USING fts5(record, content=v, content_rowid=id)",
 		"INSERT INTO f(f) VALUES ('rebuild')", "SELECT 'combi' || 'nation' FROM f('combination')",
 		"SELECT " + text + " FROM f", "SELECT CAST(data AS TEXT) FROM sqlite_dbpage", "SELECT * FROM dbstat",
@@ -178,7 +175,7 @@ func TestNoSQLReadsAStoredResult(t *testing.T) {
 			}
 		}
 		// Neither side may get the statement that the other has compiled.
-		call.Body = hrana.Steps(hrana.SQL(selectKey, 1))
+		call.Body = hrana.Steps(hrana.SQL("SELECT record, at FROM "+table+" WHERE id = ?", 1))
 		for _, order := range [][]bool{{true, false}, {false, true}} {
 			h.depose(nil, false)
 			for _, leader := range order {
@@ -193,14 +190,11 @@ func TestNoSQLReadsAStoredResult(t *testing.T) {
 	(&client{h: h, call: Call{Key: "small", ReadOnly: true}}).expect("IDEMPOTENCY_MISMATCH ok", repeat...)
 }
 
-func (h *fakeHost) exportErased() []byte { return h.exportWith(EraseResults) }
+func (h *fakeHost) exportErased() []byte { return h.exportWith(keys.EraseResults) }
 
 func TestAnExportHasNoResultOfAnyAge(t *testing.T) {
 	for _, age := range []time.Duration{0, time.Hour} {
-		file := withRow(t, func(r keyRecord) []byte {
-			r.wall -= uint64(age.Milliseconds())
-			return r.appendHeader(nil)
-		}).exportWith(EraseResults)
+		file := withRow(t, format.KeyRow, age, insertTwo).exportWith(keys.EraseResults)
 		h := newFake(t, Options{KeyLifetime: 2 * time.Hour})
 		h.install(1, file)
 		h.keyed("k").expect(tooLate, insertTwo, closeStream)
@@ -232,7 +226,7 @@ func TestAnIdleDatabaseGivesNoExpiredResultAway(t *testing.T) {
 		"same process": {time.Minute, func(h *fakeHost) { h.age(2 * time.Minute) }},
 		"restarted": {time.Second, func(h *fakeHost) {
 			h.age(0)
-			h.m.boot++
+			h.m.keys.Boot++
 			time.Sleep(1200 * time.Millisecond)
 		}},
 	} {
@@ -268,9 +262,9 @@ func TestAnIdleDatabaseGivesNoExpiredResultAway(t *testing.T) {
 
 func TestAnExportKeepsKeysOfEveryAge(t *testing.T) {
 	h := withTable(t, Options{})
-	const keys, insert = 3000, "INSERT INTO t VALUES (random())"
-	for i := range keys {
-		if i == keys/3 || i == 2*keys/3 {
+	const calls, insert = 3000, "INSERT INTO t VALUES (random())"
+	for i := range calls {
+		if i == calls/3 || i == 2*calls/3 {
 			h.age(time.Hour)
 		}
 		h.keyed(fmt.Sprint(i)).expect("ok ok", insert, closeStream)
@@ -281,10 +275,10 @@ func TestAnExportKeepsKeysOfEveryAge(t *testing.T) {
 	}
 	h = newFake(t, Options{})
 	h.install(1, file)
-	for i := range keys {
+	for i := range calls {
 		h.keyed(fmt.Sprint(i)).expect(tooLate, insert, closeStream)
 	}
-	h.expect(fmt.Sprint(1+keys), count)
+	h.expect(fmt.Sprint(1+calls), count)
 }
 
 func TestAnImportRefusesSpentKeysThatAreNotFlotillas(t *testing.T) {
@@ -306,7 +300,11 @@ func busyDay(tb testing.TB, rate int) []byte {
 	err := os.WriteFile(path, foreignFile(tb, ledger), 0o600)
 	if err == nil {
 		err = EditImport(openTemp(tb, path), func(conn *sqlite.Conn) (err error) {
-			set, batch := spent.New((&keyTable{conn: conn}).query), make([]spent.Fingerprint, 0, 240)
+			query := func(sql string, row func(*sqlite.Stmt), args ...sqlite.Value) error {
+				conn.StartClock(0)
+				return conn.QueryPrivate(sql, args, row)
+			}
+			set, batch := spent.New(query), make([]spent.Fingerprint, 0, 240)
 			for i := 0; i < rate*86400 && err == nil; i++ {
 				hash := xxh3.HashString128(fmt.Sprint(i))
 				if batch = append(batch, spent.Of(hash.Lo, hash.Hi)); len(batch) == cap(batch) {
@@ -314,8 +312,9 @@ func busyDay(tb testing.TB, rate int) []byte {
 				}
 			}
 			summary := sqlite.Value{Type: sqlite.Blob, Bytes: []byte{format.KeySummary}}
-			conn.Query(createKeys, nil, nil) // its row carries the clock
-			conn.Query(insertKey, []sqlite.Value{sqlite.Int(1), sqlite.Int(0), sqlite.Int(86400_000), summary}, nil)
+			conn.Query(keys.Create, nil, nil) // its row carries the clock
+			conn.Query("INSERT INTO "+keys.TableName+" VALUES (?, ?, ?, ?)",
+				[]sqlite.Value{sqlite.Int(1), sqlite.Int(0), sqlite.Int(86400_000), summary}, nil)
 			return err
 		})
 	}

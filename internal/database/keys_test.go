@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -75,7 +76,7 @@ func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
 	post := func(elapsed time.Duration, restart bool, keysLeft string) {
 		t.Helper()
 		if h.age(elapsed); restart {
-			h.m.boot++
+			h.m.keys.Boot++
 		}
 		n++
 		h.keyed(fmt.Sprint(n)).expect("ok ok", "UPDATE t SET a = a + 1", closeStream)
@@ -92,8 +93,8 @@ func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
 func TestANewLeaderFindsKeysInEveryKindOfSpan(t *testing.T) {
 	h := newFake(t, Options{KeyLifetime: time.Hour})
 	h.install(1, foreignFile(t, fmt.Sprintf("CREATE TABLE t(a); %s; %s INSERT INTO %s "+
-		"SELECT i, i, 0, x'01' FROM n LIMIT %d", createKeys, counted, keyTableName, spanMask)))
-	const keys = 2*spanMask + 10
+		"SELECT i, i, 0, x'01' FROM n LIMIT %d", keys.Create, counted, keys.TableName, keys.SpanMask)))
+	const calls = 2*keys.SpanMask + 10
 	post := func(from, to int) {
 		for i := from; i < to; i++ {
 			<-h.keyed(fmt.Sprint(i)).send(insertRandom, closeStream)
@@ -101,16 +102,16 @@ func TestANewLeaderFindsKeysInEveryKindOfSpan(t *testing.T) {
 	}
 	post(0, 100)
 	h.age(40 * time.Minute)
-	post(100, keys)
+	post(100, calls)
 	h.age(40 * time.Minute)
-	post(0, keys)
-	h.expect(fmt.Sprint(keys), "SELECT count(*) FROM t")
+	post(0, calls)
+	h.expect(fmt.Sprint(calls), "SELECT count(*) FROM t")
 	h.expect("2", "SELECT count(*) FROM libsql_flotilla_keys WHERE hash = 0")
 
-	post(keys, keys+10) // these delete the first hundred, which a summary still lists
+	post(calls, calls+10) // these delete the first hundred, which a summary still lists
 	h.depose(nil, false)
-	post(0, keys)
-	h.expect(fmt.Sprint(keys+10), "SELECT count(*) FROM t")
+	post(0, calls)
+	h.expect(fmt.Sprint(calls+10), "SELECT count(*) FROM t")
 }
 
 func TestAFullDatabaseTakesKeys(t *testing.T) {
@@ -126,40 +127,23 @@ func TestAPostingsResponseIsSmallWhenAbbreviated(t *testing.T) {
 		hrana.SQL("COMMIT"))})
 	// On a busy machine a statement can take whole milliseconds. A fraction must never show.
 	prompt := regexp.MustCompile(`("query_duration_ms":)\d+,`).ReplaceAll(r.Body, []byte("${1}0,"))
-	if short := abbreviate(nil, prompt); len(short) > 20 {
+	if short := keys.Abbreviate(nil, prompt); len(short) > 20 {
 		t.Errorf("%d bytes: %q", len(short), short)
 	}
 }
 
-func FuzzKeyRecord(f *testing.F) {
-	f.Add([]byte(`{"results":[null,null,{"type":"null"}]}`))
-	f.Add((&keyRecord{uptime: 1 << 40}).appendHeader(nil))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if r, ok := parseKeyRecord(b); ok {
-			expand(r.response, 1<<20)
-		}
-		parseSummary(b)
-		if bytes.ContainsFunc(b, func(r rune) bool { return r < ' ' }) {
-			return
-		}
-		if got, _ := expand(abbreviate(nil, b), len(b)); !bytes.Equal(got, b) {
-			t.Errorf("%q came back as %q", b, got)
-		}
-	})
-}
-
 // BenchmarkLoadKeys is what a new leader pays for a busy database's keys, in the unit of one key.
 func BenchmarkLoadKeys(b *testing.B) {
-	const keys = 200_000
+	const rows = 200_000
 	h := newFake(b, Options{})
 	h.install(1, foreignFile(b, fmt.Sprintf("%s; %s INSERT INTO %s "+
 		"SELECT i, random(), i, iif(~i & %d, zeroblob(45), x'02' || randomblob(%d)) "+
-		"FROM n LIMIT %d", createKeys, counted, keyTableName, spanMask, 8*spanMask, keys)))
+		"FROM n LIMIT %d", keys.Create, counted, keys.TableName, keys.SpanMask, 8*keys.SpanMask, rows)))
 	for b.Loop() {
 		h.keyed("k").expect("ok", closeStream)
 		h.depose(nil, false)
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keys), "ns/key")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rows), "ns/key")
 }
 
 func TestAWriteThatChangesNothingRecordsItsKey(t *testing.T) {

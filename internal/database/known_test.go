@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -47,18 +46,4 @@ func TestWhateverEarlierVersionsMadeCanBeImported(t *testing.T) {
 			t.Errorf("after %s: %v", c.remedy, err)
 		}
 	}
-}
-
-func TestAKeysResultShowsAnotherWriterNoDeletedRow(t *testing.T) {
-	h := newFake(t, Options{})
-	h.expect("ok", "CREATE TABLE t AS SELECT 'private' AS a")
-	var broken error
-	for token := range auth.Digest(2) {
-		c := h.keyed("k")
-		c.call.Token.Digest = token + 1
-		if got := c.read(c.send("DELETE FROM t RETURNING a", closeStream)); token > 0 && got == "private ok" {
-			broken = fmt.Errorf("it got %q", got)
-		}
-	}
-	knownbug.Expect(t, "keys-result-shows-deleted-rows", broken)
 }

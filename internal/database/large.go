@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/buffers"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/database/staged"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -37,7 +39,7 @@ type large struct {
 	// untidy asks for a leadership although no call may wait, and none tidies before tidyAt.
 	untidy bool
 	tidyAt time.Duration
-	// undated says that the keys of a staged unit wait for their date: see keystaging.go.
+	// undated says that the keys of a staged unit wait for their date: see keys/staging.go.
 	undated bool
 }
 
@@ -63,7 +65,7 @@ func (l *large) allowFor(bytes int) {
 	if l.worked += int64(bytes); l.worked > int64(o.spillAfter) && l.worked <= 2*l.file.Size() && l.t.conn != nil {
 		more := o.MaxCallTime * time.Duration(bytes) / time.Duration(o.spillAfter)
 		l.t.conn.Excuse(more)
-		l.t.pacer.patience += more
+		l.t.pacer.Extend(more)
 		l.t.leadership.Hold(true) // or balancing would waste the work
 	}
 }
@@ -101,7 +103,7 @@ func (l *large) runsAgain(j *job, err error) bool {
 	}
 	l.t.commit()
 	j.arrived = l.t.m.now()
-	l.t.queue.pushFront(j)
+	l.t.queue.PushFront(j)
 	return true
 }
 
@@ -128,9 +130,9 @@ func (l *large) wrote() bool { return l.file != nil && l.file.End() }
 func (l *large) commit(x *executor, j *job, response []byte) {
 	l.file.Begin()
 	l.t.conn.Rollback()
-	err, hasKeys := l.t.conn.Fault(), l.t.keys.unsealedFrom != 0
+	err, hasKeys := l.t.conn.Fault(), l.t.keys.HasUnsealed()
 	if err == nil && hasKeys {
-		err = l.t.keys.markStaged()
+		err = l.t.keys.MarkStaged()
 	}
 	if err != nil {
 		l.t.fail(j, err)
@@ -157,6 +159,27 @@ func (l *large) commit(x *executor, j *job, response []byte) {
 	l.undated, l.untidy = hasKeys, l.untidy || hasKeys
 	l.t.hold(j, response)
 	l.t.commit()
+}
+
+// A staged unit's keys are found from its last row. A call records two at most, and a turn has up to twice maxCalls.
+const _ uint = keys.MaxUnitRows - 4*maxCalls
+
+// dateKeys adds the row that dates the keys of a staged unit, if that is due. It comes after the turn's commit. The node
+// admitted it with the staged write.
+func (l *large) dateKeys() {
+	t := l.t
+	due := l.undated || t.keys != nil && t.keys.NeedsDate()
+	if !due || t.txn != nil || t.headState != headSound {
+		return
+	}
+	l.undated = false
+	t.head.Mark()
+	if t.connect() != nil || t.keys.AddDate() != nil {
+		t.undo()
+		return
+	}
+	delta := t.head.Seal()
+	t.leadership.Commit(delta, func(error) { buffers.Free(delta) })
 }
 
 func (l *large) send(x *executor, j *job, draft *pages.Draft) (_ []byte, err error) {
@@ -186,7 +209,7 @@ func (l *large) failStaged(j *job, err error) {
 		l.t.answer(j, notStaged(err))
 	case j.recordsKey():
 		j.unrecorded, j.needsWriter, j.arrived = j.failure(e), true, l.t.m.now()
-		l.t.queue.pushFront(j)
+		l.t.queue.PushFront(j)
 	default:
 		l.t.answer(j, Reply{Status: OK, Body: j.failure(e), Recorded: j.recorded})
 	}

@@ -81,7 +81,7 @@ func TestAWriteWithoutAKeyThatSpentItsTimeWaitingIsNotApplied(t *testing.T) {
 }
 
 func TestALongWriteDoesNotHoldBackTheEarlierOnesOfItsTurn(t *testing.T) {
-	h := withTable(t, Options{MaxCallTime: time.Hour, IdleTimeout: time.Hour})
+	h := withTable(t, Options{TransactionTimeout: 5 * time.Second})
 	for range 3 { // on a busy machine the two may not share a turn
 		h.set(func() { h.frozen = true })
 		small := h.client().send("UPDATE t SET a = a + 1")

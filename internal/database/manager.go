@@ -1,5 +1,5 @@
 // Package database runs tenants' SQL on the databases that this node leads. It owns their queues,
-// connections, transactions, idempotency keys and limits.
+// connections, transactions and limits. Package scheduler gives them their turns, and package keys remembers what they have applied.
 //
 //	Submit ─▶ a database's queue ─▶ its turn on a worker ─▶ one delta ─▶ Commit ─▶ replies
 //	                                       └─▶ long reads: a snapshot, a thread, and what is left of the CPU
@@ -23,11 +23,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/scheduler"
 	"github.com/flotilla-db/flotilla/internal/database/spool"
 	"github.com/flotilla-db/flotilla/internal/database/staged"
-	"github.com/flotilla-db/flotilla/internal/database/timeshare"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/memory"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -61,8 +65,10 @@ type Options struct {
 	// MayStage reports whether the disk may take writes that are too large for one delta, and
 	// cursors that are too large for one response (never).
 	MayStage func() bool
-	// OldNodes gives [Call.OldNodes]. Nil means never.
-	OldNodes func() bool
+	// Allows reports whether the cluster has a version (always).
+	Allows func(format.Version) bool
+	// FleetFeed returns the setting of the change feed for all databases, which is not nil and is never changed (none).
+	FleetFeed func() *feed.Setting
 	// MaxCallTime bounds the statements of one call together (30 s).
 	MaxCallTime time.Duration
 	// TransactionTimeout is how long a transaction may sit idle while a writer waits for it
@@ -92,6 +98,9 @@ type Options struct {
 	// readPatience is how long a turn may keep reads waiting before the next call or sweep ends that.
 	readPatience time.Duration
 	crowded      func() bool
+	noBursts     bool
+	// A patient Manager refuses no call for the time that calls have to wait, which in a test is the machine's doing.
+	patient bool
 	// So many longWrites run at once, and each may wait for the processor for writePatience in all.
 	longWrites    int
 	writePatience time.Duration
@@ -107,7 +116,7 @@ const defaultKeyLifetime = 10 * time.Minute
 func (o Options) withDefaults() Options {
 	o.Revocations = cmp.Or(o.Revocations, new(auth.Revocations))
 	o.KeyLifetime = cmp.Or(o.KeyLifetime, defaultKeyLifetime)
-	o.Workers = cmp.Or(o.Workers, defaultWorkers())
+	o.Workers = cmp.Or(o.Workers, scheduler.DefaultWorkers())
 	o.MaxSize = cmp.Or(o.MaxSize, 4<<30)
 	o.MaxResultSize = cmp.Or(o.MaxResultSize, 32<<20)
 	o.MaxMemory = cmp.Or(o.MaxMemory, defaultMaxMemory)
@@ -115,17 +124,21 @@ func (o Options) withDefaults() Options {
 	o.TransactionTimeout = cmp.Or(o.TransactionTimeout, 5*time.Second)
 	o.MaxTransactionTime = cmp.Or(o.MaxTransactionTime, DefaultMaxTransactionTime)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 3*time.Second)
-	o.OpenMemory = cmp.Or(o.OpenMemory, machine.Memory()/memoryShare)
+	o.OpenMemory = cmp.Or(o.OpenMemory, memory.BudgetOf(machine.Memory()).OpenDatabases)
 	o.pool = cmp.Or(o.pool, sqlite.ProcessPool)
-	o.betweenMemory = cmp.Or(o.betweenMemory, machine.Memory()/betweenShare)
+	o.betweenMemory = cmp.Or(o.betweenMemory, memory.BudgetOf(machine.Memory()).Transactions)
 	o.readPatience = cmp.Or(o.readPatience, 100*time.Millisecond)
-	o.longWrites, o.writePatience = cmp.Or(o.longWrites, ReaderThreads()), cmp.Or(o.writePatience, 30*time.Second)
+	o.longWrites, o.writePatience = cmp.Or(o.longWrites, scheduler.ReaderThreads()), cmp.Or(o.writePatience, 30*time.Second)
 	if o.crowded == nil {
 		o.crowded = machine.Crowded
 	}
 	o.largeDatabase, o.spillAfter = cmp.Or(o.largeDatabase, staged.LargeDatabase), cmp.Or(o.spillAfter, 64<<20)
-	if o.OldNodes == nil {
-		o.OldNodes = func() bool { return false }
+	if o.Allows == nil {
+		o.Allows = func(format.Version) bool { return true }
+	}
+	if o.FleetFeed == nil {
+		none := new(feed.Setting)
+		o.FleetFeed = func() *feed.Setting { return none }
 	}
 	if o.MayStage == nil {
 		o.MayStage = func() bool { return false }
@@ -160,12 +173,8 @@ type Manager struct {
 	options Options
 	metrics *metrics
 	born    time.Time
-	boot    uint32 // tells this Manager's clock from any other's
+	keys    keys.Options
 
-	reads      *timeshare.Scheduler
-	writes     *timeshare.Writes
-	roundTimer *time.Timer // RunRound's
-	reminder   *time.Timer // asks for a round while calls coalesce, or workers run beside the rounds
 	goroutines sync.WaitGroup
 	closing    chan struct{}
 	calls      counter // unanswered ones
@@ -173,24 +182,20 @@ type Manager struct {
 	readers    counter // open ones
 	between    counter // see keepBetween
 	written    written
+	retrials   retrials
 
-	mu       sync.Mutex
-	tenants  map[uint64]*tenant
-	shelf    shelf
-	ready    readyQueue
-	disk     diskQueue
-	caughtUp time.Duration // when a turn last began promptly
-	// settlingUntil is when the work of the latest new leaderships should be done.
-	settlingUntil time.Duration
-	overloads     uint64
-	residence     residence
-	coalescer     coalescer
-	scheduler     scheduler
-	executors     map[*executor]struct{}
-	listed        map[*job]uint64  // the calls that were, with their ids, until they are answered
-	usage         map[uint64]Usage // by group, until it is taken
-	sweeping      bool             // a sweep is scheduled
-	closed        bool
+	mu        machine.Mutex
+	tenants   map[uint64]*tenant
+	losses    losses
+	clients   closedClients
+	overloads uint64
+	residence residence
+	scheduler *scheduler.Scheduler[*tenant, *job] // which shares mu
+	executors map[*executor]struct{}
+	listed    map[*job]uint64  // the calls that were, with their ids, until they are answered
+	usage     map[uint64]Usage // by group, until it is taken
+	sweeping  bool             // a sweep is scheduled
+	closed    bool
 }
 
 // NewManager returns a Manager for the groups of h, which must call RunRound.
@@ -198,25 +203,23 @@ func NewManager(h *host.Host, o Options) *Manager { return newManager(raftHost{h
 
 func newManager(h engine, o Options) *Manager {
 	m := &Manager{
-		host:       h,
-		shelf:      shelf{},
-		options:    o.withDefaults(),
-		born:       time.Now(),
-		boot:       rand.Uint32(),
-		reads:      timeshare.New(ReaderThreads(), placesPerCPU*ReaderThreads()),
-		writes:     timeshare.NewWrites(o.withDefaults().longWrites, tooManyWrites),
-		roundTimer: time.NewTimer(roundWait),
-		closing:    make(chan struct{}),
-		scheduler:  scheduler{idle: make(chan struct{}, 1)},
-		tenants:    map[uint64]*tenant{},
-		listed:     map[*job]uint64{},
-		usage:      map[uint64]Usage{},
-		executors:  map[*executor]struct{}{},
+		host:      h,
+		clients:   closedClients{},
+		options:   o.withDefaults(),
+		born:      time.Now(),
+		closing:   make(chan struct{}),
+		tenants:   map[uint64]*tenant{},
+		listed:    map[*job]uint64{},
+		usage:     map[uint64]Usage{},
+		executors: map[*executor]struct{}{},
 	}
-	m.roundTimer.Stop()
+	m.keys = keys.Options{
+		Now: m.now, Boot: rand.Uint32(), Lifetime: m.options.KeyLifetime, MaxResultSize: m.options.MaxResultSize,
+		AllowsFourth: func() bool { return m.options.Allows(format.Fourth) }, Spare: m.options.forWriter(),
+	}
 	m.residence.limit = m.options.OpenMemory
-	m.reminder = time.AfterFunc(roundWait, h.Kick)
 	m.metrics = newMetrics(m, o.Registerer)
+	m.scheduler = m.newScheduler()
 	return m
 }
 
@@ -239,13 +242,13 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 	m.calls.Add(1)
 	t.callBytes.Add(int64(len(c.Body)))
 	m.callBytes.Add(int64(len(c.Body)))
-	j := &job{Call: c, done: done, arrived: now}
+	j := newJob(&c, done, now)
 	if t.usedAt = now; c.Stage == Visiting {
 		m.goroutines.Go(func() { t.attend(j, func() { t.visit(j) }) })
 		m.mu.Unlock()
 		return
 	}
-	m.enqueue(t, j)
+	m.scheduler.Enqueue(&t.slot, j, scheduler.Arrival{Overlaps: t.calls.Load() > 1, InTransaction: t.inTransaction})
 	t.considerOvertaking(now)
 	if t.inTransaction && HasBaton(c.Body) {
 		m.host.Hurry()
@@ -272,7 +275,7 @@ func (m *Manager) sweep() {
 	if m.sweeping = len(m.tenants) > 0 && !m.closed; m.sweeping {
 		time.AfterFunc(sweepInterval, m.sweep)
 	}
-	kick := m.ready.len() > 0
+	kick := m.scheduler.Stats().Ready > 0
 	m.mu.Unlock()
 	if kick {
 		m.host.Kick()
@@ -289,11 +292,11 @@ func (m *Manager) Close() {
 		for x := range m.executors {
 			x.interrupt()
 		}
+		var slots []*slot
 		for _, t := range m.tenants {
-			m.scheduleGathered(t, m.now())
-			m.schedule(t, m.now())
+			slots = append(slots, &t.slot)
 		}
-		m.stopWorkers()
+		m.scheduler.Close(slots...)
 	}
 	m.mu.Unlock()
 

@@ -3,8 +3,10 @@ package database
 import (
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -95,29 +97,23 @@ func TestOnlyTheFlooderIsRefused(t *testing.T) {
 }
 
 func TestALaggingNodeShedsThoseWhoAlreadyWait(t *testing.T) {
-	h := withTable(t, Options{})
-	h.await("the active worker is idle", func() bool {
-		h.frozen = !h.inRound && !h.m.scheduler.busy()
-		return h.frozen
+	synctest.Test(t, func(t *testing.T) {
+		h := withTable(t, Options{IdleTimeout: time.Hour})
+		time.Sleep(time.Minute) // a node that has just begun to lead may be late for longer
+		h.expect("1", all)
+		h.freeze()
+		a, b := h.client(), &client{h: h, call: Call{Group: 2}}
+		first := a.send(all)
+		time.Sleep(160 * time.Millisecond) // it is late, but only just now
+		second := a.send(all)
+		time.Sleep(700 * time.Millisecond) // it stays late
+		a.expect("not_applied", all)
+		other := b.send("SELECT 2")
+		h.set(func() { h.frozen = false })
+		a.check(first, "1")
+		a.check(second, "1")
+		b.check(other, "2")
 	})
-	a, b := h.client(), &client{h: h, call: Call{Group: 2}}
-	first := a.send(all)
-	h.await("it is late", func() bool {
-		h.m.tenants[1].readyAt -= 2 * shedDelay
-		h.m.caughtUp += time.Hour // but only just now
-		return true
-	})
-	second := a.send(all)
-	h.await("it stays late", func() bool {
-		h.m.caughtUp -= 2 * time.Hour
-		return true
-	})
-	a.expect("not_applied", all)
-	other := b.send("SELECT 2")
-	h.set(func() { h.frozen = false })
-	a.check(first, "1")
-	a.check(second, "1")
-	b.check(other, "2")
 }
 
 func TestLongWorkHoldsUpNobodyElse(t *testing.T) {
@@ -126,7 +122,7 @@ func TestLongWorkHoldsUpNobodyElse(t *testing.T) {
 	reading := report.send(endless)
 	writing := writer.send("CREATE TABLE t(a)", "CREATE TABLE u AS "+endless)
 	h.await("both are detached", func() bool {
-		return h.m.scheduler.detached == 1 && h.m.readers.Load() == 1 && len(h.commits) == 0
+		return h.m.scheduler.Stats().Detached == 1 && h.m.readers.Load() == 1 && len(h.commits) == 0
 	})
 	h.expect("ok 1,2", "INSERT INTO t VALUES (2)", all)
 	h.m.Close()
@@ -201,17 +197,6 @@ func TestNoRoomForTemporaryFilesRefusesTheWholeCall(t *testing.T) {
 	h.expect("1", all)
 }
 
-func TestNewLeadershipsPutSheddingOffButNotForEver(t *testing.T) {
-	var m Manager
-	now := time.Duration(0)
-	for ; !m.overloaded(now) && now < time.Minute; now += time.Millisecond {
-		m.noteLeadership(now)
-	}
-	if now != burstTime+warmUpTime {
-		t.Fatalf("shedding began after %v", now)
-	}
-}
-
 // A higher one may be from a revocation that a rescue has lost. Zero is an administrator.
 func TestATokenNeedsTheVeryEpochThatItWasMadeAt(t *testing.T) {
 	h := withTable(t, Options{})
@@ -223,7 +208,7 @@ func TestATokenNeedsTheVeryEpochThatItWasMadeAt(t *testing.T) {
 
 // It may have missed a revocation, or its database's deletion and the creation of the name's next.
 func TestADeposedLeaderRefusesNoGoodTokenOrBaton(t *testing.T) {
-	baton := string(new(batonCodec).encode(new(stream), 2))
+	baton := string(new(stream.Codec).Encode(new(stream.State), 2))
 	for want, c := range map[string]client{
 		"unauthorized": {call: Call{Epoch: 101}},
 		"bad_request":  {baton: baton},

@@ -48,17 +48,16 @@ const (
 )
 
 // meteredTurn is runTurn, and charges the processor's time unless no client's call was in it.
-func (t *tenant) meteredTurn(x *executor, start, maxWait time.Duration) {
-	from := x.thread.timeWithin(meterSlack, start)
-	from += start - x.thread.readAt
-	x.billed = false
-	if t.runTurn(x, start, maxWait); !x.billed {
+func (t *tenant) meteredTurn(w *worker, start, maxWait time.Duration) {
+	from := w.Thread().EstimateTime(meterSlack, start)
+	w.x.billed = false
+	if t.runTurn(w, start, maxWait); !w.x.billed {
 		return
 	}
 	now := t.m.now()
 	worked := now - start
 	if worked > shortTurn {
-		worked = max(x.thread.timeWithin(0, now)-from, 0)
+		worked = max(w.Thread().TimeWithin(0, now)-from, 0)
 	}
 	t.meter.cpu.Add(int64(worked))
 }
@@ -88,13 +87,16 @@ func (m *Manager) TakeUsage() map[uint64]Usage {
 // measure ends a statement that has succeeded.
 func (x *executor) measure(returned, scanned, written int64) hrana.Stats {
 	x.bill.RowsReturned += returned
-	took := x.endStatement()
+	return statsOf(returned, scanned, written, x.endStatement())
+}
+
+func statsOf(returned, scanned, written int64, took time.Duration) hrana.Stats {
 	if returned == 0 {
-		took = took.Truncate(time.Millisecond) // so that a write's result has a short form: see phrases
+		took = took.Truncate(time.Millisecond) // so that a write's result has a short form: see keys.Abbreviate
 	}
 	return hrana.Stats{RowsRead: max(returned, scanned), RowsWritten: written, Duration: took}
 }
 
 // billable is false for Flotilla's own calls, and for the console's look at a schema: no other call is read-only
-// without a database's token.
-func (c *Call) billable() bool { return !c.System && (c.Epoch != 0 || !c.ReadOnly) }
+// without an application's token.
+func (c *Call) billable() bool { return !c.System && (c.isTenants() || !c.ReadOnly) }

@@ -1,6 +1,8 @@
 package database
 
 import (
+	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -16,24 +18,27 @@ import (
 
 // replayKey reports whether it has dealt with a call, because its key is known or cannot be read.
 func (t *tenant) replayKey(j *job) bool {
-	var m match
+	if j.keyUse == keysTransaction {
+		return t.refuseCommittedKey(j)
+	}
+	var m keys.Match
 	var result []byte
 	err := t.connect()
 	if err == nil {
-		m, result, err = t.keys.findKey(&j.Call)
+		m, result, err = t.keys.Find(j.Key, j.identity())
 	}
 	switch {
 	case err != nil:
 		t.cannotCheck(j, "an earlier call with this key was applied", err)
-	case m == noResult:
+	case m == keys.NoResult:
 		j.recorded = true
 		t.holdOr(j, Failure(j.Call, hrana.CodeKeyExpired, "an earlier call had this key, and its result "+
-			"is no longer kept, or the database has been restored to before it. "+
+			"is no longer kept, has rows that were for another token, or the database has been restored to before it. "+
 			"This one was not run; look in the database for what that one did"), Unknown)
-	case m == sameBody && !j.ReadOnly: // the result is a writer's, and may hold rows that it deleted
+	case m == keys.SameBody && !j.ReadOnly: // the result is a writer's, and may hold rows that it deleted
 		t.replay(j, result)
-	case m != noRow:
-		t.holdOr(j, Failure(j.Call, "IDEMPOTENCY_MISMATCH",
+	case m != keys.Absent:
+		t.holdOr(j, Failure(j.Call, hrana.CodeKeyMismatch,
 			"the key was used with a different request; use a new key for each"), NotApplied)
 	default:
 		return false
@@ -41,13 +46,38 @@ func (t *tenant) replayKey(j *job) bool {
 	return true
 }
 
+// refuseCommittedKey is replayKey for the BEGIN of a transaction. If that has to wait for the lock, it is asked again.
+func (t *tenant) refuseCommittedKey(j *job) bool {
+	var found bool
+	err := t.connect()
+	if err == nil {
+		found, err = t.keys.HasCommitted(j.Key)
+	}
+	switch {
+	case err != nil:
+		t.cannotCheck(j, "a transaction with this key has committed", err)
+	case found:
+		t.m.metrics.replays.Inc()
+		j.recorded, j.staysInLine = true, true
+		t.holdOr(j, Failure(j.Call, hrana.CodeKeyCommitted, "a transaction with this key has committed, so this one was "+
+			"not begun. A restore of the database to an earlier moment keeps such keys"), Unknown)
+	default:
+		return false
+	}
+	return true
+}
+
+var endingOf = [...]stream.Ending{keys.NotCommitted: stream.Lost, keys.Committed: stream.Committed, keys.GivenUp: stream.Mixed}
+
 // replayCommit finds out how the transaction of a call ended, which is no longer open. It reports
 // whether it has dealt with the call.
-func (t *tenant) replayCommit(j *job, s step) bool {
+func (t *tenant) replayCommit(j *job, s stream.Step) bool {
 	var result []byte
 	err := t.connect()
 	if err == nil {
-		j.ended, result, err = t.keys.findCommit(s, j.Body)
+		var outcome keys.Outcome
+		outcome, result, err = t.keys.FindCommit(s.Commit(), j.identity())
+		j.ended = endingOf[outcome]
 	}
 	switch {
 	case err != nil:
@@ -67,6 +97,10 @@ func (t *tenant) replay(j *job, result []byte) {
 }
 
 func (t *tenant) cannotCheck(j *job, whether string, err error) {
+	if err == sqlite.ErrShared {
+		t.fail(j, err)
+		return
+	}
 	if t.conn != nil && t.conn.Fault() != nil {
 		t.disconnect()
 	}
@@ -79,14 +113,10 @@ func (t *tenant) cannotCheck(j *job, whether string, err error) {
 		"cannot tell whether "+whether+": "+e.Message), Unknown)
 }
 
-// recordsKey reports whether the call's result belongs under its key, unless it is a successful
-// read. A read-only token must not be able to fill a database, or take a key from a writer.
-func (j *job) recordsKey() bool { return j.Key != "" && !j.ReadOnly }
-
 // failure is the response to a call that ran, and failed as a whole.
 func (j *job) failure(e *sqlite.Error) []byte {
-	if j.ended == committed && !j.Intent().Begins() {
-		return Failure(j.Call, errCommitted.Code, errCommitted.Message)
+	if j.ended == stream.Committed && !j.Intent().Begins() {
+		return Failure(j.Call, stream.ErrCommitted.Code, stream.ErrCommitted.Message)
 	}
 	return Failure(j.Call, e.Code, e.Message)
 }
@@ -104,7 +134,7 @@ func (t *tenant) recordAlone(j *job, result []byte) {
 	t.head.Mark()
 	err := t.connect()
 	if err == nil {
-		err = t.keys.recordKey(&j.Call, j.keptResult(result), nil, idleSlack)
+		err = t.recordKey(j, result, nil, keys.AfterNoChange)
 	}
 	if err == nil {
 		j.wrote, j.recorded = true, true

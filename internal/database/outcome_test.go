@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -61,7 +63,7 @@ func TestOnlyASuccessfulReadRecordsNoKey(t *testing.T) {
 	k.expect("ok ok", `{"type":"batch","batch":{"steps":[{"stmt":{"sql":"BEGIN READONLY"}},`+
 		`{"stmt":{"sql":"COMMIT"}},`+
 		`{"condition":{"type":"error","step":1},"stmt":{"sql":"ROLLBACK"}}]}}`, closeStream)
-	k.expect("bad_request", "DELETE FROM t")
+	k.expect("bad_request", "BEGIN", "DELETE FROM t")
 	k.call.ReadOnly = true
 	k.expect("SQLITE_READONLY ok", "DELETE FROM t", closeStream)
 	k.call.ReadOnly = false
@@ -84,7 +86,7 @@ func TestAnErrorThatCannotBeRecordedIsNotGiven(t *testing.T) {
 		got := k.read(k.send("DELETE FROM "+strings.Repeat("u", maxMessage), closeStream))
 		if got == "not_applied" {
 			break
-		} else if !strings.HasPrefix(got, "SQLITE_") || n > keySlack/maxMessage {
+		} else if !strings.HasPrefix(got, "SQLITE_") || n > int(keys.AfterChange)/maxMessage {
 			t.Fatalf("call %d got %s", n, got)
 		}
 	}
@@ -226,7 +228,7 @@ func TestATransactionThatWasSaidToBeLostNeverCommits(t *testing.T) {
 func TestACommitsRowSkipsASummaryAndThenExpires(t *testing.T) {
 	h := newFake(t, Options{KeyLifetime: time.Hour})
 	h.install(1, foreignFile(t, fmt.Sprintf("CREATE TABLE t(a); %s; "+
-		"INSERT INTO %s VALUES (%d, 1, 0, x'01')", createKeys, keyTableName, spanMask-1)))
+		"INSERT INTO %s VALUES (%d, 1, 0, x'01')", keys.Create, keys.TableName, keys.SpanMask-1)))
 	a := h.begin()
 	a.again().expect("ok", "COMMIT")
 	a.again().expect("ok", "COMMIT")
@@ -248,7 +250,7 @@ func TestACommitsRowSkipsASummaryAndThenExpires(t *testing.T) {
 func TestRecordingACommitLeavesTheStreamAsItWas(t *testing.T) {
 	h := withTable(t, Options{})
 	h.begin().expect("ok 2,1,1 SQLITE_AUTH", "COMMIT",
-		"SELECT last_insert_rowid(), changes(), total_changes()", "DELETE FROM "+keyTableName)
+		"SELECT last_insert_rowid(), changes(), total_changes()", "DELETE FROM "+keys.TableName)
 }
 
 // refused is what a node answers that cannot reach the leader.
@@ -427,7 +429,7 @@ func TestAStreamGoesOnAfterARollbackInDoubt(t *testing.T) {
 		rows, fate := "1", "ok"
 		if commits {
 			<-c.send("COMMIT")
-			rows, fate = "1,2", errCommitted.Code
+			rows, fate = "1,2", stream.ErrCommitted.Code
 		}
 		h.depose(nil, false)
 		fail(sequence("COMMIT"), autocommit)
@@ -532,7 +534,7 @@ func TestWhateverMayEndAnAbandonedTransactionLearnsThatItCommitted(t *testing.T)
 		c.expect("ok ok", "SAVEPOINT s", insertTwo)
 		<-c.send("RELEASE s")
 		c.refuse("ROLLBACK", getAutocommit)
-		c.expect(errCommitted.Code, question)
+		c.expect(stream.ErrCommitted.Code, question)
 		c.expect("1,2", all)
 	}
 }
@@ -545,7 +547,7 @@ func TestStoredSQLCountsAsItsTextAfterARollbackInDoubt(t *testing.T) {
 		want     string
 	}{
 		{[]string{execute}, "1,2"},
-		{[]string{`{"type":"close_sql","sql_id":1}`, store("ROLLBACK"), execute}, "ok ok " + errCommitted.Code},
+		{[]string{`{"type":"close_sql","sql_id":1}`, store("ROLLBACK"), execute}, "ok ok " + stream.ErrCommitted.Code},
 		{[]string{`{"type":"close_sql","sql_id":1}`, execute, "COMMIT"}, "ok SQL_NOT_FOUND ok"},
 	} {
 		c := withTable(t, Options{}).client()
@@ -567,8 +569,8 @@ func TestASocketDoesNotGoOnAfterARollbackInDoubt(t *testing.T) {
 	if r := c.refuse("ROLLBACK", getAutocommit); r.Answers[1].Err == nil {
 		t.Errorf("the ROLLBACK got %+v", r.Answers)
 	}
-	c.expect(errCommitted.Code, all)
-	c.expect(errCommitted.Code, "ROLLBACK")
+	c.expect(stream.ErrCommitted.Code, all)
+	c.expect(stream.ErrCommitted.Code, "ROLLBACK")
 }
 
 // The batch is what libsql-client-go makes of several statements.
@@ -619,16 +621,16 @@ func TestAnEndedTransactionTakesNoROLLBACKWithMoreBehindIt(t *testing.T) {
 	h := withTable(t, Options{TransactionTimeout: time.Hour})
 	a := h.client()
 	a.expect("ok ok", `{"type":"store_sql","sql_id":1,"sql":"`+both+`"}`, "BEGIN")
-	a.baton = string(MarkGap([]byte(a.baton)))
+	a.baton = string(stream.MarkGap([]byte(a.baton)))
 	a.expect("NOT_APPLIED NOT_APPLIED", both, `{"type":"execute","stmt":{"sql_id":1}}`)
 	a.expect("ok 1", "ROLLBACK; ; -- alone", all)
 }
 
 func TestABatonFromBeforeARescueOrANewSecretLeavesItsTransactionInDoubt(t *testing.T) {
-	h, old := withTable(t, Options{}), batonCodec{key: []byte("the old secret")}
+	h, old := withTable(t, Options{}), stream.NewCodec([]byte("the old secret"), nil)
 	for sql, want := range map[string]string{"COMMIT": "OUTCOME_UNKNOWN", "ROLLBACK": "OUTCOME_UNKNOWN", "SELECT 1": BadRequest.String()} {
 		c := h.client()
-		c.baton = string(old.encode(&stream{step: step{txn: 1, commitRow: 1}}, 1))
+		c.baton = string(old.Encode(&stream.State{Step: stream.Step{Txn: 1, CommitRow: 1}}, 1))
 		c.expect(want, sql)
 	}
 }

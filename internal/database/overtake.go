@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -14,12 +15,6 @@ import (
 // nothing of the head, which is the statement's alone.
 //
 // Flotilla's own reads never overtake. A revocation sends one to wait for the writes that have begun.
-
-// An overtaker costs a connection, a thread, and a pass over all the deltas that are in no checkpoint.
-// While the node is short of CPU or its disk is behind, every turn is slow, and as many of those as there
-// are reads would stop it altogether. Reads then have so many times the patience, and so they do as soon
-// as a crowd of turns is slow, which comes before the node refuses anything.
-const shortagePatience, crowd = 30, 8
 
 // A loan of the tenant's queue, waiting and held lasts while its worker runs a call's SQL. Whoever has
 // the lock meanwhile may change them, and use the leadership. It is taken before Manager.mu.
@@ -37,20 +32,13 @@ func (l *loan) set(open bool) {
 // An overtaker is a read that has been taken out of its line.
 type overtaker struct {
 	job    *job
-	stream stream  // as its baton has it, less the stored SQL
-	reader *reader // which it may turn out not to need
+	stream stream.State // as its baton has it, less the stored SQL
+	reader *reader      // which it may turn out not to need
 }
 
 // considerOvertaking needs Manager.mu.
 func (t *tenant) considerOvertaking(now time.Duration) {
-	if t.state < running || t.overtaking || t.takingOver(now) { // a snapshot would replay it all again
-		return
-	}
-	m, patience := t.m, t.m.options.readPatience
-	if m.scheduler.detached >= crowd || m.disk.behind(now) || m.ready.len() > 0 && m.overloaded(now) {
-		patience *= shortagePatience
-	}
-	if now-t.turnBegan > patience {
+	if !t.overtaking && t.m.scheduler.Overdue(&t.slot, t.m.options.readPatience, now) {
 		t.overtaking = true
 		go t.panics(t.overtake)
 	}
@@ -62,7 +50,7 @@ func (t *tenant) overtake() {
 	defer t.loan.Unlock()
 	m.mu.Lock()
 	t.overtaking = false
-	inbox, x := slices.Clone(t.inbox), m.newExecutor()
+	inbox, x := t.slot.Inbox(), m.newExecutor()
 	m.mu.Unlock()
 	defer m.retire(x)
 	if !t.loan.open {
@@ -98,7 +86,7 @@ func (t *tenant) overtake() {
 	}
 	t.held = slices.DeleteFunc(t.held, take)
 	takeOrRefuse := func(j *job) bool { return take(j) || t.refuseLate(j, now) }
-	t.queue.deleteFunc(takeOrRefuse)
+	t.queue.DeleteFunc(takeOrRefuse)
 	for t.waiting.len() > 0 && t.refuseLate(t.waiting.peek(), now) {
 		t.waiting.pop()
 	}
@@ -106,7 +94,7 @@ func (t *tenant) overtake() {
 	looked := len(inbox)
 	inbox = slices.DeleteFunc(inbox, takeOrRefuse)
 	m.mu.Lock()
-	t.inbox, t.backlog = slices.Replace(t.inbox, 0, looked, inbox...), t.queue.len()
+	t.slot.Overtaken(looked, inbox, t.queue.Len())
 	m.mu.Unlock()
 	if len(overtakers) == 0 {
 		return
@@ -142,9 +130,8 @@ func (t *tenant) overtakerFor(x *executor, j *job) (o overtaker, ok bool) {
 		defer x.reset()
 		if x.load(j) == nil && !x.seemsToWrite() {
 			s := &x.stream
-			ok = s.home != "" || s.needsSnapshot || s.step.txn == 0 && !x.seemsToBegin()
-			o.job, o.stream = j, *s
-			o.stream.stored = nil
+			ok = s.Home != "" || s.NeedsSnapshot || s.Step.Txn == 0 && !x.seemsToBegin()
+			o.job, o.stream = j, s.WithoutSQL()
 		}
 	})
 	if j.staysInLine = !ok; !ok {
@@ -166,7 +153,7 @@ func (o overtaker) answer(r Reply) {
 // start is the part of dispatch that needs no turn. What it cannot decide goes back in line.
 func (o overtaker) start(at multiraft.Commit) {
 	t, j, s := o.reader.t, o.job, &o.stream
-	j.admitted, j.recorded = true, s.step.commitRow != 0
+	j.admitted, j.recorded = true, s.Step.CommitRow != 0
 	if t.refer(s, j) {
 		o.reader.close()
 		return
@@ -177,13 +164,13 @@ func (o overtaker) start(at multiraft.Commit) {
 		o.reader.close()
 		r.start(j)
 		return
-	case r != nil || s.step.txn != 0 && !s.needsSnapshot:
+	case r != nil || s.Step.Txn != 0 && !s.NeedsSnapshot:
 		j.staysInLine = true
 	default:
 		if o.reader.snapshot = t.snapshots.pinAt(at); o.reader.snapshot == nil {
 			break
 		}
-		if s.needsSnapshot && !t.snapshots.beginOn(o.reader, s.step) {
+		if s.NeedsSnapshot && !t.snapshots.beginOn(o.reader, s.Step) {
 			j.staysInLine = true
 			break
 		}
@@ -207,8 +194,8 @@ func (t *tenant) refuseUnrecorded(j *job, now time.Duration) bool {
 }
 
 func (t *tenant) expireUnrecorded(now time.Duration) {
-	if q := &t.waiting.closing; q.len() > 0 && now-q.peek().arrived > t.m.options.readPatience {
-		q.deleteFunc(func(j *job) bool { return t.refuseUnrecorded(j, now) })
+	if q := &t.waiting.closing; q.Len() > 0 && now-q.Peek().arrived > t.m.options.readPatience {
+		q.DeleteFunc(func(j *job) bool { return t.refuseUnrecorded(j, now) })
 	}
 }
 

@@ -30,7 +30,7 @@ func (h *fakeHost) awaitStatement() {
 			return false
 		}
 		defer t.loan.Unlock()
-		return t.loan.open && len(t.inbox)+t.queue.len() == 0
+		return t.loan.open && len(t.slot.Inbox())+t.queue.Len() == 0
 	})
 }
 
@@ -114,7 +114,7 @@ func TestWhatMustWaitForALongStatementDoesNotOvertakeIt(t *testing.T) {
 	}
 	h.await("all are in line", func() bool {
 		n := 0
-		for _, j := range h.m.tenants[1].inbox {
+		for _, j := range h.m.tenants[1].slot.Inbox() {
 			if j.needsWriter {
 				n++
 			}
@@ -196,7 +196,7 @@ func TestRepeatsThatOvertakeTogetherBeginOneTransaction(t *testing.T) {
 	h.await("both are about to begin", func() bool { return pins.waiting.Load() == 2 })
 	close(pins.ready)
 	h.await("one is answered, and the other is too or is back in line", func() bool {
-		return len(first)+len(repeat)+len(h.m.tenants[1].inbox) == 2
+		return len(first)+len(repeat)+len(h.m.tenants[1].slot.Inbox()) == 2
 	})
 	if len(first) == 0 {
 		first = repeat
@@ -219,32 +219,6 @@ func (p *latePins) PinAt(group uint64, at multiraft.Commit, done func(*pages.Sna
 	p.waiting.Add(1)
 	<-p.ready
 	p.engine.PinAt(group, at, done)
-}
-
-func TestReadsArePatientWithATurnWhileTheWholeNodeIsSlow(t *testing.T) {
-	const now, patience = time.Hour, 100 * time.Millisecond
-	for name, slowDown := range map[string]func(*Manager){
-		"its disk is behind":  func(m *Manager) { m.disk.behindUntil = now + 1 },
-		"many turns are slow": func(m *Manager) { m.scheduler.detached = 2 * crowd },
-		"it is overloaded":    func(m *Manager) { m.ready.small.push(new(tenant)) },
-	} {
-		overtakes := func(slow bool, lasted time.Duration) bool {
-			m := &Manager{options: Options{readPatience: patience}}
-			if slow {
-				slowDown(m)
-			}
-			waited := &tenant{m: m, slot: slot{state: running, turnBegan: now - lasted}}
-			waited.loan.Lock() // for good: only the decision is wanted
-			waited.considerOvertaking(now)
-			return waited.overtaking
-		}
-		if overtakes(true, 10*patience) {
-			t.Errorf("reads add to the work of a node, though %s", name)
-		}
-		if !overtakes(false, 2*patience) || !overtakes(true, 40*patience) {
-			t.Errorf("reads wait for a long statement, whether or not %s", name)
-		}
-	}
 }
 
 func TestAReadThatOvertakesAtADeposedLeaderKeepsItsNewToken(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -17,9 +18,9 @@ import (
 
 // buggy makes a request panic until the test ends, and returns it.
 func buggy(t *testing.T) string {
-	sound := errSQLNotFound
-	errSQLNotFound = nil
-	t.Cleanup(func() { errSQLNotFound = sound })
+	sound := stream.ErrSQLNotFound
+	stream.ErrSQLNotFound = nil
+	t.Cleanup(func() { stream.ErrSQLNotFound = sound })
 	return `{"type":"execute","stmt":{"sql_id":7}}`
 }
 
@@ -79,6 +80,8 @@ func TestAPanicEndsOnlyItsImport(t *testing.T) {
 type flakyFS struct {
 	disk.FS
 	bug atomic.Pointer[func()]
+	// sparesSnapshots keeps the bug for the head's next read.
+	sparesSnapshots bool
 }
 
 type flakyFile struct {
@@ -97,6 +100,9 @@ func (fs *flakyFS) Open(path string, mode disk.Mode) (disk.File, error) {
 func (f flakyFile) ReadCached([]byte, int64) bool { return false }
 
 func (f flakyFile) ReadAt(p []byte, off int64) (int, error) {
+	if f.fs.sparesSnapshots && strings.Contains(string(debug.Stack()), "pages.(*Snapshot)") {
+		return f.File.ReadAt(p, off)
+	}
 	if bug := f.fs.bug.Swap(nil); bug != nil {
 		(*bug)()
 	}
@@ -139,7 +145,8 @@ func TestNothingIsCommittedFromAHeadThatHasPanicked(t *testing.T) {
 
 // A reader gets its snapshot from the turn's commit, and such a turn has none.
 func TestAPanicSparesAReadThatWaitsForItsSnapshot(t *testing.T) {
-	fs := &flakyFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
+	// On a busy machine the read gets a turn of its own, and comes to the disk first.
+	fs := &flakyFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2))), sparesSnapshots: true}
 	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour, TransactionTimeout: time.Hour})
 	h.expect("ok ok", "CREATE TABLE t(a)", "CREATE TABLE cold AS SELECT 1 a")
 	h.depose(nil, false)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -48,9 +49,14 @@ func (x *executor) seemsToBegin() (open bool) {
 	return open
 }
 
+// needsLock reports whether the call would only come back from a reader.
+func (x *executor) needsLock(j *job) bool {
+	return j.needsWriter || x.seemsToWrite() || x.seemsToBegin()
+}
+
 // onlyBegan reports whether the call has a BEGIN, and nothing else that looks at the database.
 func (x *executor) onlyBegan() bool {
-	i := x.stream.intent(&x.pipeline)
+	i := x.stream.Intent(&x.pipeline)
 	return i.Statements == 1 && i.Begins() && !slices.ContainsFunc(x.pipeline.Requests, func(r hrana.Request) bool {
 		return r.Type == hrana.Describe || r.Type == hrana.CloseSQL // after which an id may mean another text
 	})
@@ -58,54 +64,81 @@ func (x *executor) onlyBegan() bool {
 
 // end decides what becomes of a transaction that is still open, and updates the stream.
 func (x *executor) end() *transaction {
-	x.leftOpen = x.halt == errNeedsReader && !x.conn.Autocommit() && !x.readOnly() && !x.call.System
-	// A snapshot may be too old for a first statement that is yet to be sent.
-	mayStay := x.pinned && (x.txn != nil || x.first.txn != 0) && x.phase != justBegun
-	movable := !x.readOnly() && !x.call.System && !x.savepoints && !x.conn.Defers() &&
-		(x.canDivert && !x.noWrites || mayStay) && !x.conn.Writing()
-	needsSnapshot := x.halt == nil && x.readOnly() && x.phase == justBegun && !x.conn.Autocommit()
-	if x.halt == nil && !x.conn.Autocommit() && !needsSnapshot {
-		if x.readOnly() && x.canDivert {
-			x.halt = errNeedsReader // where it will hold up nobody
-		} else if !x.readOnly() && x.noWrites && !movable {
-			x.halt = errNeedsWriter
-		}
+	open, readOnly := !x.conn.Autocommit(), x.readOnly()
+	x.leftOpen = open && x.halt == errNeedsReader && !readOnly && !x.call.System
+	movable := open && x.movable()
+	needsSnapshot := false
+	switch {
+	case !open || x.halt != nil:
+	case readOnly && x.phase == justBegun:
+		needsSnapshot = true
+	case readOnly && x.canDivert:
+		x.halt = errNeedsReader // where it will hold up nobody
+	case !readOnly && x.noWrites && !movable:
+		x.halt = errNeedsWriter
 	}
 	if x.halt != nil || needsSnapshot {
 		x.conn.Rollback()
 	}
-	x.stream.session, x.stream.step, x.stream.home = x.conn.Leave(), step{}, ""
-	x.stream.missedKeysOff = x.stream.missedKeysOff && x.stream.session.IgnoredKeysOff && !x.call.OldNodes
-	if x.stream.needsSnapshot = needsSnapshot; needsSnapshot {
-		x.stream.step.txn = rand.Uint64() | 1
-	} else {
-		x.stream.opening = ""
-	}
+	x.leaveStream(needsSnapshot)
 	if x.halt != nil || x.conn.Autocommit() {
 		return nil
 	}
-	next := step{txn: rand.Uint64() | 1}
-	switch {
-	case x.txn != nil:
-		next = x.txn.step
-		next.number++
-	case x.readOnly():
-	case x.pinned:
-		next = x.first
-	default:
-		if next, x.halt = x.firstStep(); x.halt != nil {
-			x.conn.Rollback()
-			return nil
-		}
+	if x.stream.Step, x.halt = x.nextStep(); x.halt != nil {
+		x.conn.Rollback()
+		return nil
 	}
-	if x.stream.step = next; x.pinned || x.readOnly() {
-		x.stream.home = x.m.options.Node
+	if x.pinned || readOnly {
+		x.stream.Home = x.m.options.Node
 	}
 	return &transaction{
-		step: next, readOnly: x.readOnly(), onlyBegun: x.phase == justBegun,
+		step: x.stream.Step, readOnly: readOnly, onlyBegun: x.phase == justBegun,
 		movable: movable, idleFrom: x.m.now(), deadline: x.deadline(),
-		pooled: x.stream.client == GoDriver && x.pipeline.Baton == nil, pooledBy: x.call.Token.Digest,
+		client: x.guard.Transaction(),
 	}
+}
+
+// movable reports whether the open transaction may write later, and can wait for that on a snapshot: see deferred.go.
+func (x *executor) movable() bool {
+	if x.readOnly() || x.call.System {
+		return false
+	}
+	mayLeaveWriter := x.canDivert && !x.noWrites
+	// A snapshot may be too old for a first statement that is yet to be sent.
+	mayStayOnReader := x.pinned && (x.txn != nil || x.first.Txn != 0) && x.phase != justBegun
+	if !mayLeaveWriter && !mayStayOnReader {
+		return false
+	}
+	needsItsConnection := x.savepoints || x.conn.Defers() || x.conn.Writing()
+	return !needsItsConnection
+}
+
+// leaveStream takes the session off the connection, and leaves the stream in no transaction, unless in one that lives
+// in its baton alone.
+func (x *executor) leaveStream(needsSnapshot bool) {
+	s := &x.stream
+	s.Session, s.Step, s.Home = x.conn.Leave(), stream.Step{}, ""
+	s.MissedKeysOff = s.MissedKeysOff && s.Session.IgnoredKeysOff
+	if s.NeedsSnapshot = needsSnapshot; needsSnapshot {
+		s.Step.Txn = rand.Uint64() | 1
+	} else {
+		s.Opening = ""
+	}
+}
+
+// nextStep is what the next call of the open transaction must say.
+func (x *executor) nextStep() (stream.Step, error) {
+	switch {
+	case x.txn != nil:
+		next := x.txn.step
+		next.Number++
+		return next, nil
+	case x.readOnly():
+		return stream.Step{Txn: rand.Uint64() | 1}, nil
+	case x.pinned:
+		return x.first, nil
+	}
+	return x.firstStep()
 }
 
 // deadline is that of the transaction which the call leaves open.
@@ -120,10 +153,10 @@ func (x *executor) deadline() time.Duration {
 }
 
 // firstStep is that of a transaction which may write to the database as it is now.
-func (x *executor) firstStep() (s step, err error) {
-	if s.txn = rand.Uint64() | 1; !x.call.System { // Flotilla never repeats its own COMMIT
+func (x *executor) firstStep() (s stream.Step, err error) {
+	if s.Txn = rand.Uint64() | 1; !x.call.System { // Flotilla never repeats its own COMMIT
 		x.stay()
-		s.commitRow, err = x.keys.nextRow()
+		s.CommitRow, err = x.keys.NextRow()
 	}
 	return s, err
 }

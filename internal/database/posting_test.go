@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/memory"
@@ -93,6 +94,37 @@ func BenchmarkPosting(b *testing.B) {
 	}
 }
 
+// BenchmarkPostingWithFeed has two nodes take turns, with the feed and without, so that both meet the same machine.
+func BenchmarkPostingWithFeed(b *testing.B) {
+	off, rng := monthEnd(b, 0)
+	on, _ := monthEnd(b, 0)
+	for group := range uint64(ledgers) {
+		on.mustOrder(group+1, feed.Order{Set: &feed.Setting{On: true, Keep: feed.DefaultKeep}})
+	}
+	on.post(rng, ledgers*400, 40)
+	off.post(rng, ledgers*400, 40)
+	for _, round := range []int{40, 400} {
+		b.Run(fmt.Sprint("round=", round), func(b *testing.B) {
+			var cpu [2]time.Duration
+			for _, h := range []*fakeHost{off, on} {
+				h.set(func() { h.deltaBytes = 0 })
+			}
+			for left := b.N; left > 0; left -= 10 * stretch {
+				for i, h := range []*fakeHost{off, on} {
+					cpu[i] += h.post(rng, min(left, 10*stretch), round)
+				}
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(cpu[0].Seconds()*1e6/float64(b.N), "off-µs/op")
+			b.ReportMetric((cpu[1]-cpu[0]).Seconds()*1e6/float64(b.N), "more-µs/op")
+			b.ReportMetric(float64(on.deltaBytes-off.deltaBytes)/float64(b.N), "more-delta-B/op")
+		})
+	}
+	c := on.client()
+	b.Log("bytes of the file for each entry:", c.read(c.send("SELECT sum(pgsize) / (SELECT max(id) FROM "+feed.TableName+
+		") FROM dbstat WHERE name = '"+feed.TableName+"'")))
+}
+
 // BenchmarkLongPosting has keys expire for about its second half. 3,600,000 postings are what a node leads
 // in twenty minutes of month end.
 func BenchmarkLongPosting(b *testing.B) {
@@ -116,7 +148,7 @@ func (h *fakeHost) useRealMemory() {
 }
 
 func monthEnd(b *testing.B, keyLifetime time.Duration) (*fakeHost, *rand.Rand) {
-	h := newFake(b, Options{IdleTimeout: time.Hour, KeyLifetime: keyLifetime})
+	h := newFake(b, Options{IdleTimeout: time.Hour, KeyLifetime: keyLifetime, noBursts: true})
 	h.useRealMemory()
 	file := foreignFile(b, ledger)
 	for group := range uint64(ledgers) {
@@ -153,11 +185,7 @@ func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration)
 			for _, c := range calls {
 				h.m.Submit(c, done)
 			}
-			h.await("the calls need not coalesce", func() bool {
-				h.frozen, h.m.coalescer.usage, h.m.coalescer.interval = false, 0, 0
-				return true
-			})
-			h.Kick()
+			h.set(func() { h.frozen = false })
 			pending.Wait()
 		}
 		cpu += machine.CPUTime() - start

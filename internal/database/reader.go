@@ -3,12 +3,12 @@ package database
 import (
 	"cmp"
 	"errors"
-	"math"
 	"sync/atomic"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/database/timeshare"
-	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/scheduler"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -16,8 +16,6 @@ import (
 const (
 	// A database is refused another reader once it has as many open as the node has left.
 	maxOpenReaders = 512
-	// Each processor has so many places for reads that take over a second.
-	placesPerCPU = 16
 
 	// A larger cache slows scans down. The snapshot keeps the pages that are read again.
 	readerCacheSize = 2 << 20
@@ -26,10 +24,6 @@ const (
 	// The readers of one database may take this part of the memory that connections share.
 	readersShare = 4
 )
-
-// ReaderThreads is how many threads of low priority a Manager runs at once. Each holds one of the Go
-// runtime's processors even while the kernel keeps it waiting, so the process needs that many more.
-func ReaderThreads() int { return int(math.Ceil(machine.CPUs())) }
 
 // A reader runs a call, or a transaction that has not written, on a snapshot and its own thread. It
 // starts only after the turn that pinned the snapshot has committed, so its replies need no holding.
@@ -43,8 +37,8 @@ type reader struct {
 	checksKey bool
 
 	// These are for a transaction that may yet write: see deferred.go.
-	first      step       // its first, if the reader's call is to begin it
-	leadership leadership // under which it began
+	first      stream.Step // its first, if the reader's call is to begin it
+	leadership leadership  // under which it began
 	unlocked   atomic.Bool
 
 	// Guarded by Manager.mu.
@@ -68,7 +62,7 @@ func (t *tenant) divert(j *job) bool {
 }
 
 // takeSnapshot diverts the call that may have the first statement of a read-only transaction.
-func (t *tenant) takeSnapshot(j *job, s step) {
+func (t *tenant) takeSnapshot(j *job, s stream.Step) {
 	if err := t.leadership.Admit(false); err != nil {
 		t.answer(j, refusal(err))
 	} else if t.divert(j) && !t.snapshots.beginOn(j.reader, s) {
@@ -136,7 +130,7 @@ func (r *reader) serve(x *executor, j *job) {
 	case err == errNeedsWriter && j.Stage != Visiting:
 		j.needsWriter, j.arrived = true, t.m.now()
 		t.requeue(j)
-	case err == timeshare.ErrBusy:
+	case err == scheduler.ErrTooManyReads:
 		t.m.metrics.readsRefused.Inc()
 		t.answer(j, notApplied(err.Error()+"; retry after a pause"))
 	case short:
@@ -181,39 +175,31 @@ func (r *reader) runInTurn(x *executor, j *job) (response []byte, txn *transacti
 		defer r.snapshot.ForQuery(nil)()
 		return r.run(x, j, nil)
 	}
-	join := r.t.m.reads.Join
-	if j.Stage == Late {
-		join = r.t.m.reads.JoinLate
+	read := scheduler.Read{Group: r.t.group, Late: j.Stage == Late, OnLong: r.unlock, Charge: r.charge}
+	if first := r.first; r.txn == nil { // so it needs nothing of its connection
+		read.Restart = func() {
+			r.disconnect()
+			r.first = first
+		}
 	}
-	read, err := join(r.t.group)
+	p, err := r.t.m.scheduler.AdmitRead(read)
 	if err != nil {
 		return nil, nil, err
 	}
-	p := &pacer{read: read, metrics: r.t.m.metrics, meter: &r.t.meter, onLong: r.unlock}
-	p.options, p.mayRestart = &r.t.m.options, r.txn == nil
-	defer r.snapshot.ForQuery(p.wait)()
-	done, first := make(chan time.Duration), r.first
-	run := func() {
-		p.thread, p.lowered = lockThread(), false
-		defer p.thread.release()
-		p.thread.lowerIfBusy(p.options.niceness(readerNiceness)) // one long function would never call pace
-		p.clock = threadTime(p.thread.id)
+	defer r.snapshot.ForQuery(p.Wait)()
+	err = p.Run(func() (err error) {
 		response, txn, err = r.run(x, j, p)
-		done <- p.lap()
-	}
-	go run()
-	used := <-done
-	if err == errTooLow {
-		r.disconnect()
-		r.first, p.mayRestart = first, false
-		go run()
-		used += <-done
-	}
-	read.Leave(used)
+		return err
+	})
 	return response, txn, err
 }
 
-func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, err error) {
+func (r *reader) charge(used time.Duration) {
+	r.t.meter.cpu.Add(int64(used))
+	r.t.m.metrics.readTime.Add(used.Seconds())
+}
+
+func (r *reader) run(x *executor, j *job, p *scheduler.ReadPacer) (_ []byte, _ *transaction, err error) {
 	defer sqlite.Contain(&err)
 	if err := x.load(j); err != nil {
 		return nil, nil, err
@@ -226,7 +212,7 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 			TempSpace: o.TempSpace,
 		})
 		if err == nil && r.txn != nil { // it began on another connection
-			err = r.conn.Query(cmp.Or(x.stream.opening, "BEGIN"), nil, nil)
+			err = r.conn.Query(cmp.Or(x.stream.Opening, "BEGIN"), nil, nil)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -234,17 +220,17 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 	}
 	r.conn.ReportLimit(r.t.snapshots.maxSize.Load())
 	if p != nil {
-		r.conn.SetPace(p.pace)
+		r.conn.SetPace(p.Pace)
 		defer r.conn.SetPace(nil)
 	}
-	if r.checksKey && !(&keyTable{m: r.t.m, conn: r.conn}).lacks(j.Key) {
+	if r.checksKey && !keys.ForReader(&r.t.m.keys, r.conn).Lacks(j.Key) {
 		return nil, nil, cmp.Or(r.conn.Fault(), errNeedsWriter)
 	}
 	first := r.first
-	r.first = step{}
+	r.first = stream.Step{}
 	response, txn, err := x.run(r.t, j, r.conn, conditions{source: r.snapshot, txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
-	if word := x.wordForOthers(); word != sqlite.NoWord && err == nil && (txn == nil || word != sqlite.KeysOn) {
-		err = r.t.strayPragma.note(&keyTable{m: r.t.m, conn: r.conn}, &j.Call, word)
+	if word := x.keysWord(); word != sqlite.NoWord && err == nil && (txn == nil || word != sqlite.KeysOn) {
+		err = r.t.noteKeysWord(j, word, keys.ForReader(&r.t.m.keys, r.conn))
 	}
 	return response, txn, err
 }

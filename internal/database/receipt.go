@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 )
@@ -36,7 +37,7 @@ func (t *tenant) inquire(j *job) {
 	}
 	t.leadership.Inquire(j.Ticket, func(outcome receipts.Outcome, answer []byte, err error) {
 		bill, answer := cutBill(answer)
-		response, _ := expand(answer, maxReceipted)
+		response, _ := keys.Expand(answer, maxReceipted)
 		switch {
 		case err != nil:
 			t.answer(j, refusal(err))
@@ -64,7 +65,7 @@ func receiptsOf(held []*job) []byte {
 			continue
 		}
 		if answer = answer[:0]; len(j.response) <= maxReceipted && len(list) < maxReceipts {
-			answer = abbreviate(appendBill(answer, j.bill), j.response)
+			answer = keys.Abbreviate(appendBill(answer, j.bill), j.response)
 		}
 		list = receipts.Append(list, j.Ticket.ID, answer)
 	}

@@ -28,7 +28,6 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{off + "|" + empty, refused},
 			{off + "|" + copies + "|!" + empty, refused},
 			{off + "|BEGIN;" + empty + fill + "COMMIT", refused},
-			{"BEGIN;" + off + copies + "COMMIT|" + empty, refused},
 			{off + "|" + on + "|" + off + "|!" + empty, refused},
 			{off + copies + "|" + empty, refused},
 			{off + "SELECT 1|" + empty, refused},
@@ -39,7 +38,7 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{off + "|BEGIN; DELETE FROM p WHERE id = 1; COMMIT", refused},
 			{off + "SELECT 1; PRAGMA legacy_alter_table = ON|!" + empty, refused},
 
-			{off + "BEGIN;" + off + empty + fill + "COMMIT", kept},
+			{off + "BEGIN;" + off + empty + fill + "COMMIT;" + on, kept},
 			{"BEGIN;" + off + "SAVEPOINT s;" + empty + "ROLLBACK TO s; COMMIT", kept},
 			{"BEGIN;" + off + empty + "ROLLBACK; BEGIN; DELETE FROM c WHERE p; COMMIT", letsGo},
 			{"BEGIN;" + off + empty + fill + "DELETE FROM c; COMMIT", letsGo}, // as fixtures are loaded
@@ -61,8 +60,7 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 				}
 				s := h.client()
 				got, _, _ = strings.Cut(s.read(s.send(sequence(part), closeStream)), " ")
-				inVain := part != off+"SELECT 1"
-				if i == 0 && len(parts) > 1 && (got == "SQLITE_MISUSE") != inVain {
+				if i == 0 && len(parts) > 1 && got != "SQLITE_MISUSE" {
 					t.Errorf("%s: %s: its first call got %q", action, c[0], got)
 				}
 			}

@@ -27,7 +27,7 @@ const (
 //
 // It reports false if the node cannot take that on now. No call may run then, or its write would
 // make the file look repaired.
-func (t *tenant) repair(x *executor) (ready bool) {
+func (t *tenant) repair(w *worker) (ready bool) {
 	if t.repairState == checked || !sqlite.IsForeign(t.head) {
 		t.repairState = checked
 		return true
@@ -38,11 +38,11 @@ func (t *tenant) repair(x *executor) (ready bool) {
 			return false
 		}
 	}
-	t.head.BeforeWaiting(x.beforeWaiting)
+	t.head.BeforeWaiting(w.beforeWaiting)
 	t.head.Mark()
 	t.settings, t.waitedForMemory = t.leadership.Settings(), 0
 	size := t.head.Size()
-	tables, changes, err := t.runRepair(x)
+	tables, changes, err := t.runRepair(w.x)
 	if refused := t.admitRepair(size); err == nil && refused != nil {
 		if t.undo(); changes { // or else only the header would have said that the file is sound
 			t.repairState = repairDue

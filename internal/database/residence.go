@@ -6,8 +6,6 @@ import "time"
 // index of its keys, and the first pages of its head. So a node that is at work keeps databases open
 // for as long as it has memory for them, and closes those that were used least recently when it has not.
 const (
-	// memoryShare is the part of the node's memory that open databases may take by default.
-	memoryShare = 12
 	// minFootprint is for the tenant, and for the pages that even a full cache leaves to each head.
 	minFootprint = 72 << 10
 	// keptFor is how many times Options.IdleTimeout an unused database stays open while others are used.
@@ -38,7 +36,7 @@ func (t *tenant) measure() int64 {
 	if t.conn == nil {
 		return minFootprint
 	}
-	return minFootprint + t.conn.Memory() + t.keys.memory()
+	return minFootprint + t.conn.Memory() + t.keys.Memory()
 }
 
 // idle reports whether the database should be closed. It needs Manager.mu.
@@ -54,7 +52,7 @@ func (m *Manager) evict(now time.Duration) {
 		var oldest *tenant
 		samples := evictionSamples
 		for _, t := range m.tenants {
-			if t.state == resting && t.footprint > 0 && t.unused() && (oldest == nil || t.usedAt < oldest.usedAt) {
+			if t.slot.Resting() && t.footprint > 0 && t.unused() && (oldest == nil || t.usedAt < oldest.usedAt) {
 				oldest = t
 			}
 			if samples--; samples == 0 {

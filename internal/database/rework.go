@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/scheduler"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -33,10 +33,9 @@ func ReworkImport(ctx context.Context, f *disk.Temp, room io.Writer, work func(*
 
 // interruptAfter counts only the time for which work has had a processor, which files that arrive together share.
 func interruptAfter(limit time.Duration, conn *sqlite.Conn, work func(*sqlite.Conn)) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	thread, done := threadID(), make(chan struct{})
-	end := threadTime(thread) + limit
+	thread, done := scheduler.LockThread(), make(chan struct{})
+	defer thread.Release()
+	end := thread.Time() + limit
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer close(done)
@@ -47,7 +46,7 @@ func interruptAfter(limit time.Duration, conn *sqlite.Conn, work func(*sqlite.Co
 				return
 			case <-ticks:
 			}
-			if threadTime(thread) > end {
+			if thread.Time() > end {
 				conn.Interrupt()
 			}
 		}

@@ -31,7 +31,9 @@ func TestSQLCannotLeaveItsDatabase(t *testing.T) {
 		"PRAGMA case_sensitive_like = 1", "PRAGMA reverse_unordered_selects = 1",
 		"SELECT * FROM pragma_hard_heap_limit",
 
-		insertKey, deleteKeys, "DELETE FROM libsql_flotilla_keys",
+		// The first two have the very text of statements that the leader has compiled for itself.
+		"INSERT INTO libsql_flotilla_keys (id, hash, at, record) VALUES (?, ?, ?, ?)",
+		"DELETE FROM libsql_flotilla_keys WHERE id <= ?", "DELETE FROM libsql_flotilla_keys",
 		"UPDATE LIBSQL_FLOTILLA_KEYS SET at = 0",
 		"DROP TABLE libsql_flotilla_keys", "ALTER TABLE libsql_flotilla_keys RENAME TO mine",
 		"ALTER TABLE t RENAME TO libsql_flotilla_migrations",

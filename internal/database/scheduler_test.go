@@ -38,8 +38,8 @@ func (f stickyFile) ReadAt(p []byte, off int64) (int, error) {
 
 func (h *fakeHost) freeze() {
 	h.await("every worker is idle", func() bool {
-		s := &h.m.scheduler
-		h.frozen = !h.inRound && !s.busy() && h.m.ready.len() == 0 && s.detached == 0
+		s := h.m.scheduler.Stats()
+		h.frozen = !h.inRound && s.Active+s.Ready+s.Detached == 0
 		return h.frozen
 	})
 }
@@ -47,26 +47,25 @@ func (h *fakeHost) freeze() {
 // There are no rounds here, so nothing but the turn itself can detach it.
 func TestATurnThatWaitsForTheDiskIsDetached(t *testing.T) {
 	fs := &stickyFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
-	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
+	// On a busy machine a call could be left coalescing, which only a round ends.
+	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour, noBursts: true})
 	slow, quick := h.client(), &client{h: h, call: Call{Group: 2}}
 	slow.expect("ok", "CREATE TABLE t AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 2000")
 	quick.expect("1", "SELECT 1")
 
 	for range 3 { // the later ones find a worker on standby
 		h.freeze()
-		// On a busy machine a call could be left coalescing, which only a round ends.
-		h.set(func() { h.m.coalescer.interval, h.m.coalescer.measuredAt = 0, time.Hour })
 		fs.Lock()
 		waiting, passing := slow.send("SELECT max(i) FROM t"), quick.send("SELECT 2")
 		h.m.mu.Lock()
-		h.m.wakeWorkers()
+		h.m.scheduler.WakeWorkers()
 		h.m.mu.Unlock()
 		h.awaitCommits(1)
 		fs.Unlock()
 		h.set(func() { h.frozen = false })
 		quick.check(passing, "2")
 		slow.check(waiting, "2000")
-		h.await("every turn is back", func() bool { return h.m.scheduler.detached == 0 })
+		h.await("every turn is back", func() bool { return h.m.scheduler.Stats().Detached == 0 })
 	}
 }
 
@@ -92,6 +91,15 @@ func TestSeveralWorkersKeepEachDatabaseInOrderAndPassLongTurns(t *testing.T) {
 	}
 	wg.Wait()
 	h.await("only the endless turns run, and are detached", func() bool {
-		return !h.m.scheduler.busy() && h.m.scheduler.detached == workers+1
+		return h.m.scheduler.Stats().Active == 0 && h.m.scheduler.Stats().Detached == workers+1
 	})
+}
+
+func TestAQueryIsKnownWithoutDecodingIt(t *testing.T) {
+	t.Parallel()
+	for sql, want := range map[string]bool{all: true, "\n\t" + all: true, endless: true, insertTwo: false, "BEGIN": false} {
+		if j := (&job{Call: Call{Body: body("", sql)}}); j.SeemsToRead() != want {
+			t.Errorf("%q seems to read: %v", sql, !want)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package database
 import (
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -29,14 +30,14 @@ func (ss *snapshots) newReader() *reader {
 
 // beginOn gives a new reader a read-only transaction that has had no statement. It reports false if a
 // repeat of its call has just given that to another: reads that overtake run beside the turn, and each other.
-func (ss *snapshots) beginOn(r *reader, s step) bool {
+func (ss *snapshots) beginOn(r *reader, s stream.Step) bool {
 	ss.t.m.mu.Lock()
 	defer ss.t.m.mu.Unlock()
-	if ss.byTxn[s.txn] != nil {
+	if ss.byTxn[s.Txn] != nil {
 		return false
 	}
 	r.txn = &transaction{step: s, readOnly: true, onlyBegun: true}
-	ss.enrol(r, s.txn)
+	ss.enrol(r, s.Txn)
 	return true
 }
 
@@ -47,7 +48,7 @@ func (ss *snapshots) park(r *reader, keptFor *job) bool {
 	if ss.t.m.closed {
 		return false
 	}
-	ss.enrol(r, r.txn.step.txn)
+	ss.enrol(r, r.txn.step.Txn)
 	r.parked, r.keptFor = true, keptFor
 	return true
 }
@@ -63,18 +64,19 @@ func (ss *snapshots) enrol(r *reader, txn uint64) {
 
 // unpark returns the reader that has a stream's transaction, if any has, and takes it if it is waiting
 // for this very call. Otherwise the call will be told that the transaction is lost.
-func (ss *snapshots) unpark(s *stream, j *job) (r *reader, taken bool) {
-	if s.step.txn == 0 {
+func (ss *snapshots) unpark(s *stream.State, j *job) (r *reader, taken bool) {
+	if s.Step.Txn == 0 {
 		return nil, false
 	}
 	ss.t.m.mu.Lock()
 	defer ss.t.m.mu.Unlock()
-	if r = ss.byTxn[s.step.txn]; r == nil {
+	if r = ss.byTxn[s.Step.Txn]; r == nil {
 		return nil, false
 	}
-	due := r.parked && r.txn.step == s.step && (r.keptFor == nil || r.keptFor == j)
-	if mayWrite := s.step.commitRow != 0; mayWrite && (!due || s.mark != unmarked) {
+	due := r.parked && r.txn.step == s.Step && (r.keptFor == nil || r.keptFor == j)
+	if mayWrite := s.Step.CommitRow != 0; mayWrite && (!due || s.Mark != stream.Unmarked) {
 		r.lost = true
+		ss.t.m.losses.note(s.Step.Txn, causeOfMismatch(s))
 	}
 	if !due || r.lost {
 		return r, false
@@ -88,6 +90,7 @@ func (ss *snapshots) unparkAbandoned(now time.Duration) (abandoned []*reader) {
 	for _, r := range ss.byTxn {
 		if r.parked && (ss.t.m.closed || r.lost || now-r.txn.idleFrom > ss.t.m.options.maxIdle()) {
 			r.parked = false
+			ss.t.m.losses.note(r.txn.step.Txn, satIdle) // unless it has a cause already
 			abandoned = append(abandoned, r)
 		}
 	}

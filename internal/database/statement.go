@@ -8,6 +8,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -17,12 +18,12 @@ const maxKeptMemo = 8 << 10
 
 // statement runs one statement, and writes its result unless it fails.
 func (x *executor) statement(stmt *hrana.Stmt) error {
-	sql, err := x.stream.text(stmt)
+	sql, err := x.stream.Text(stmt)
 	if err != nil {
 		return err
 	}
-	if x.stream.ended != notEnded {
-		if run, err := x.admit(x.stream.loneVerb(stmt), nil); !run {
+	if x.stream.Ended != stream.NotEnded {
+		if run, err := x.admit(x.stream.LoneVerb(stmt), nil); !run {
 			if err == nil {
 				x.out.BeginStmt(nil)
 				x.out.EndStmt(0, x.conn.LastInsertRowID())
@@ -31,34 +32,38 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 		}
 	}
 	if err = x.execute(sql, stmt); err != nil {
-		x.statementFailed(x.stream.verb(stmt), err)
+		x.statementFailed(x.stream.Verb(stmt), err)
 	}
 	return err
 }
 
 func (x *executor) execute(sql []byte, stmt *hrana.Stmt) error {
 	err := x.mayAnswer()
-	if err == errResultTooLarge && !x.conn.Autocommit() && x.stream.verb(stmt) == sqlite.Rollback {
+	if err == errResultTooLarge && !x.conn.Autocommit() && x.stream.Verb(stmt) == sqlite.Rollback {
 		err = nil // it is how a batch that has failed ends its transaction
 	}
 	if err := cmp.Or(err, x.recordEmptyCommit()); err != nil {
 		return err
 	}
-	if err := x.checkClock(); err != nil {
-		return err
+	s := x.prepareShared(sql)
+	if s == nil {
+		if err := x.checkClock(); err != nil {
+			return err
+		}
 	}
 	x.beginStatement(sql)
 	inTxn := !x.conn.Autocommit()
-	s, err := x.conn.Prepare(sql)
-	if err != nil {
-		return x.settle(sqlite.Other, inTxn, err)
+	if s == nil {
+		if s, err = x.conn.Prepare(sql); err != nil {
+			return x.settle(sqlite.Other, inTxn, err)
+		}
 	}
-	if x.writesInVain(s) {
+	if err := x.guard.CheckWrite(s, x.at); err != nil && !x.readOnly() {
 		s.Release()
-		x.giveUp(undone)
-		return ErrBeginsInVain
+		x.giveUp(stream.Undone)
+		return err
 	}
-	if err := x.checkEarlierCalls(s, sql); err != nil {
+	if err := x.checkStatement(s, stmt); err != nil {
 		return x.settle(sqlite.Other, inTxn, err)
 	}
 	x.note(s)
@@ -70,8 +75,12 @@ func (x *executor) execute(sql []byte, stmt *hrana.Stmt) error {
 }
 
 // checkClock comes before any work on a statement. One that runs is on SQLite's clock. But a call
-// can name a stored megabyte that fails, or is blank, 200,000 times.
+// can name a stored megabyte that fails, or is blank, 200,000 times. It is not for work that shares a transaction.
 func (x *executor) checkClock() error {
+	if x.conn.Shared() {
+		x.halt = errCannotShare
+		return x.halt
+	}
 	if !x.offClock {
 		return nil
 	}
@@ -127,9 +136,9 @@ func (x *executor) refuseOutdated() error {
 
 // sequence runs the statements of a script until one fails, and ignores their rows.
 func (x *executor) sequence(stmt *hrana.Stmt) error {
-	sql, err := x.stream.text(stmt)
+	sql, err := x.stream.Text(stmt)
 	// A transaction that has run out of time can still be acknowledged as ended.
-	if err == nil && (x.stream.ended == notEnded || x.stream.verb(stmt) != sqlite.Rollback) {
+	if err == nil && (x.stream.Ended == stream.NotEnded || x.stream.Verb(stmt) != sqlite.Rollback) {
 		err = cmp.Or(x.coverResponse(), x.checkClock())
 	}
 	if err != nil {
@@ -155,7 +164,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 		inTxn := !x.conn.Autocommit()
 		var s *sqlite.Stmt
 		if s, err = x.conn.PrepareNext(&script); err == nil {
-			err = x.checkEarlierCalls(s, nil)
+			err = x.checkStatement(s, nil)
 		}
 		if err == nil {
 			x.note(s)
@@ -171,7 +180,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 // note comes before a statement runs. A call that begins to write stays where it is, however long
 // it takes.
 func (x *executor) note(s *sqlite.Stmt) {
-	x.stream.opening = s.Savepoint()
+	x.stream.Opening = s.Savepoint()
 	x.onlyRead = x.onlyRead && s.ReadOnly()
 	if x.canDivert && !s.ReadOnly() && !x.readOnly() {
 		x.stay()
@@ -201,12 +210,15 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 	case err == sqlite.ErrReadOnly && x.noWrites && !x.readOnly():
 		x.halt = errNeedsWriter
 	}
+	if x.feed != nil && x.halt == nil {
+		x.halt = x.feed.Settle(x.call.actor())
+	}
 	ended := wasInTxn && x.conn.Autocommit()
 	x.began = x.began || !wasInTxn && !x.conn.Autocommit()
 	wasReadOnly := x.readOnlyTxn
 	x.follow(verb, wasInTxn, ended, err)
 	if ended && err != nil {
-		x.stream.ended = failed
+		x.stream.Ended = stream.Failed
 	}
 	if ended && x.txn != nil {
 		x.endTransaction(verb, err)
@@ -319,20 +331,20 @@ func (x *executor) row(s *sqlite.Stmt, width int) error {
 			return &sqlite.Error{Code: "SQLITE_MISMATCH", Message: fmt.Sprintf(
 				"column %.80q of the result has text that is not UTF-8; read it with CAST(... AS BLOB)", name)}
 		}
-		if v.Type == sqlite.Float && math.IsInf(v.Float, 0) && !x.call.client().readsInfinity() {
+		if v.Type == sqlite.Float && math.IsInf(v.Float, 0) && !x.call.client().ReadsInfinity() {
 			name, _ := s.ColumnName(i)
 			return &sqlite.Error{Code: "SQLITE_MISMATCH", Message: fmt.Sprintf(
 				"column %.80q of the result is infinite, which this client cannot read; read it with CAST(... AS TEXT)", name)}
 		}
 		value := hrana.Value{Type: toHrana[v.Type], Int: v.Int, Float: v.Float, Bytes: v.Bytes}
-		if x.drain == nil {
+		if x.spooling.drain == nil {
 			x.out.Value(value)
-		} else if err := x.out.ValueInPieces(value, x.drain); err != nil {
+		} else if err := x.out.ValueInPieces(value, x.spooling.drain); err != nil {
 			return err
 		}
 	}
 	x.out.EndRow()
-	if x.drained+x.out.Len() > x.m.options.MaxResultSize {
+	if x.spooling.drained+x.out.Len() > x.m.options.MaxResultSize {
 		return errResultTooLarge
 	}
 	return nil
@@ -379,7 +391,7 @@ func (x *executor) arguments(s *sqlite.Stmt, stmt hrana.Stmt) ([]sqlite.Value, e
 	cut := func(v hrana.Value) bool { return v.Type == hrana.Text && hrana.HadHalfAPair(v.Bytes) }
 	if slices.ContainsFunc(stmt.Args, cut) ||
 		slices.ContainsFunc(stmt.NamedArgs, func(a hrana.NamedArg) bool { return cut(a.Value) }) {
-		return nil, errNotUnicode
+		return nil, stream.ErrNotUnicode
 	}
 	want, given := s.Params(), len(stmt.Args)
 	if given > want || given < want && len(stmt.NamedArgs) == 0 && !s.IsExplain() {
@@ -424,7 +436,7 @@ func invalidArgs(format string, args ...any) error {
 
 // describe writes the description of a statement unless it fails.
 func (x *executor) describe(stmt *hrana.Stmt) error {
-	sql, err := x.stream.text(stmt)
+	sql, err := x.stream.Text(stmt)
 	if err = cmp.Or(err, x.mayAnswer(), x.checkClock()); err != nil {
 		return err
 	}

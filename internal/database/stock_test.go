@@ -8,14 +8,18 @@ import (
 	"io"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
-	stock "github.com/mattn/go-sqlite3"
+	sqlite3 "github.com/mattn/go-sqlite3"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -86,7 +90,7 @@ var (
 
 type twin struct {
 	*client
-	conn    *stock.SQLiteConn
+	conn    *sqlite3.SQLiteConn
 	aborted bool  // an error has ended its transaction, and it has not yet sent ROLLBACK
 	over    bool  // it has sent COMMIT since
 	failed  bool  // one of its statements has
@@ -105,13 +109,15 @@ func TestADeferralOutlastsAChangeOfConnection(t *testing.T) {
 	compareWithStock(t, 26)
 }
 
+var mayStoreRowID = regexp.MustCompile(`^(BEGIN|SAVEPOINT|WITH .* INSERT .*last_insert_rowid)`)
+
 func compareWithStock(t *testing.T, seed uint64) {
 	rng, h := rand.New(rand.NewPCG(seed, 0)), newFake(t, Options{})
 	h.keyed("k").expect("ok ok", sequence(twinSchema), closeStream)
 	path := filepath.Join(t.TempDir(), "stock.db")
 	first := newTwin(h, path)
 	// The table of keys shows in the rowids of the schema, and so in last_insert_rowid().
-	if _, err := first.conn.Exec(twinSchema+";"+createKeys, nil); err != nil {
+	if _, err := first.conn.Exec(twinSchema+";"+keys.Create, nil); err != nil {
 		t.Fatal(err)
 	}
 	twins := []*twin{newTwin(h, path), newTwin(h, path), newTwin(h, path)}
@@ -136,6 +142,10 @@ func compareWithStock(t *testing.T, seed uint64) {
 		// An OFF inside a transaction must have no effect. The ON ends the guard of refills, which SQLite lacks.
 		if at := slices.Index(call, "PRAGMA foreign_keys = 0"); at >= 0 && !w.conn.AutoCommit() {
 			call = slices.Insert(call, at+1, "PRAGMA foreign_keys", "PRAGMA foreign_keys = 1")
+		}
+		// A new stream may store last_insert_rowid() only behind an INSERT, also in the transaction that it begins.
+		if w.baton == "" && slices.ContainsFunc(call, mayStoreRowID.MatchString) {
+			call = slices.Insert(call, 0, "INSERT INTO log SELECT * FROM log WHERE 0")
 		}
 		want := w.askStock(call)
 		if w.failed && !mayWrite {
@@ -171,14 +181,14 @@ func drawCall(rng *rand.Rand, mayWrite bool) (call []string) {
 }
 
 func newTwin(h *fakeHost, path string) *twin {
-	conn, err := new(stock.SQLiteDriver).Open(path + "?_journal=WAL&_sync=OFF&_fk=1")
+	conn, err := new(sqlite3.SQLiteDriver).Open(path + "?_journal=WAL&_sync=OFF&_fk=1")
 	if err != nil {
 		h.tb.Fatal(err)
 	}
 	h.tb.Cleanup(func() { conn.Close() })
-	w := &twin{client: h.client(), conn: conn.(*stock.SQLiteConn)}
+	w := &twin{client: h.client(), conn: conn.(*sqlite3.SQLiteConn)}
 	w.conn.RegisterUpdateHook(func(op int, _, _ string, rowid int64) {
-		if op == stock.SQLITE_INSERT && rowid == 0 {
+		if op == sqlite3.SQLITE_INSERT && rowid == 0 {
 			w.rowid = 0
 		}
 	})
@@ -209,7 +219,7 @@ func (w *twin) ask(call []string) string {
 	w.baton = response.Baton
 	var answers []string
 	for _, a := range response.Answers {
-		if a.Err != nil && strings.HasSuffix(a.Err.Message, errOtherStream.Message) {
+		if a.Err != nil && strings.HasSuffix(a.Err.Message, stock.ErrOtherStream.Message) {
 			answers = append(answers, "cannot "+strings.ToLower(call[len(answers)])+" - no transaction is active")
 		} else if a.Err != nil {
 			answers = append(answers, strings.TrimPrefix(a.Err.Message, a.Err.Code+": "))
@@ -238,9 +248,9 @@ func (w *twin) askStock(call []string) string {
 			w.aborted, w.over, refused = false, false, false
 		case w.aborted && verb != "BEGIN":
 			w.over = sql == "COMMIT" && !refused
-			answer, w.aborted, refused = errTransactionFailed.Message, !w.over, true
+			answer, w.aborted, refused = stream.ErrFailed.Message, !w.over, true
 		case w.over && (verb == "COMMIT" || verb == "RELEASE" || verb == "ROLLBACK"):
-			answer = errTransactionFailed.Message
+			answer = stream.ErrFailed.Message
 		default:
 			inTxn := !w.conn.AutoCommit()
 			w.aborted, w.over = false, false

@@ -3,16 +3,18 @@ package database
 import (
 	"errors"
 
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // A suspension is one of the group's settings, so each leader refuses new calls by itself.
 // [Manager.EndCalls] deals with those that were let in before.
 
+// Nodes of every release know a suspension by this very text.
 var errSuspended = errors.New("an operator has suspended the database, or its writes; `flotilla db resume` ends that")
 
 // exempt reports whether no suspension applies to the caller. An insecure cluster has no administrators.
-func (c *Call) exempt() bool { return c.System || c.Epoch == 0 && c.Token.Digest != 0 }
+func (c *Call) exempt() bool { return c.System || !c.isTenants() && c.Token.Digest != 0 }
 
 // mayNotWrite reports whether a suspension keeps a call of this turn from writing.
 func (t *tenant) mayNotWrite(j *job) bool {
@@ -22,10 +24,14 @@ func (t *tenant) mayNotWrite(j *job) bool {
 // dropEndedTransaction rolls back the transaction that has the write lock, if an operator wants that,
 // or has revoked one of its tokens.
 func (t *tenant) dropEndedTransaction() {
-	if txn := t.txn; txn != nil && txn.standsFor == nil &&
-		(txn.fate.is(endedByOperator) || t.m.revokesAny(txn) ||
-			t.settings.Suspension != membership.NotSuspended && !txn.exempt) {
-		t.disconnect()
+	switch txn := t.txn; {
+	case txn == nil || txn.standsFor != nil:
+	case txn.fate.is(endedByOperator):
+		t.lose(wasCancelled)
+	case t.m.revokesAny(txn):
+		t.lose(tokenRevoked)
+	case t.settings.Suspension != membership.NotSuspended && !txn.exempt:
+		t.lose(wasSuspended)
 	}
 }
 
@@ -63,3 +69,11 @@ func (m *Manager) EndCalls(group uint64, s membership.Suspension) {
 
 // Suspended reports whether a suspension is why a call was refused.
 func (r *Reply) Suspended() bool { return r.Status == NotApplied && r.Message == errSuspended.Error() }
+
+// RefusalCode returns what a client is told of a reply that is NotApplied.
+func (r *Reply) RefusalCode() string {
+	if r.Suspended() {
+		return hrana.CodeSuspended
+	}
+	return hrana.CodeNotApplied
+}

@@ -41,3 +41,11 @@ func TestASwampedNodeRefusesAllButEachDatabasesShare(t *testing.T) {
 		})
 	}
 }
+
+func TestADatabasesShareFillsItsTurnsUnlessThereAreMany(t *testing.T) {
+	for databases, want := range map[int64]int64{1: 512, 8: 64, 80: 16, 400: 3, 1200: 1, 6000: 1} {
+		if got := shareOf(512, databases); got != want {
+			t.Errorf("each of %d may have %d calls, want %d", databases, got, want)
+		}
+	}
+}

@@ -4,6 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/scheduler"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -19,20 +22,21 @@ type tenant struct {
 	calls     counter // unanswered
 	callBytes counter
 
-	snapshots   snapshots
-	debts       debts
-	strayPragma unrecordedPragma
-	bareBegins  bareBegins
-	meter       meter
-	large       large
-	suspended   suspendedAt
-	ended       endedTokens
+	snapshots snapshots
+	debts     debts
+	clients   *stock.Memory
+	meter     meter
+	large     large
+	suspended suspendedAt
+	ended     endedTokens
 
-	slot
+	// These two are guarded by Manager.mu.
+	slot slot
+	tenantSummary
 
 	// The rest belongs to the worker whose turn it is, but for the loan.
 	loan        loan
-	queue       queue[*job]
+	queue       scheduler.Queue[*job]
 	waiting     writers // behind txn; they go first once it ends
 	held        []*job  // run in this turn
 	asking      bool    // for a leadership
@@ -42,21 +46,32 @@ type tenant struct {
 	repairState repairState
 	headState   headState
 	bulk        bulkAccount
+	sharing     sharing
+	undone      undoneKinds
 	pacer       writePacer
 	settings    multiraft.Settings
 	// waitedForMemory is how long the call that is running has.
 	waitedForMemory time.Duration
-	// keptOthersOut is for how long, up to lookedAt, others have waited for the memory of txn.
-	keptOthersOut, lookedAt time.Duration
-	// refusals is the node's count of refused loans, as of then. Those who got the latest are taken to
-	// be retrying until retriedUntil.
-	refusals     uint64
-	retriedUntil time.Duration
+	hoarding        hoarding // by txn
 
-	// conn is the only writer of head, and caches it. So these three go whenever head is undone.
+	// conn is the only writer of head, and caches it. So these all go whenever head is undone.
 	conn *sqlite.Conn
-	keys *keyTable
+	keys *keys.Table
+	feed feeding
 	txn  *transaction
+}
+
+// A tenantSummary is what other goroutines know of a tenant, or leave for its next turn.
+type tenantSummary struct {
+	usedAt     time.Duration
+	footprint  int64  // see residence
+	overtaking bool   // a goroutine is about to
+	grant      *grant // for the next turn
+
+	// As the last turn left them.
+	awaitsGrant   bool         // asking, and with calls
+	inTransaction bool         // txn != nil
+	shownTxn      *transaction // that one, for operators
 }
 
 // notify applies a change for t's next turn, and asks for that turn. It does neither, and returns
@@ -77,7 +92,7 @@ func (t *tenant) notify(change func()) bool {
 
 // requeue gives a call another turn. It must not be called with Manager.mu.
 func (t *tenant) requeue(j *job) {
-	if !t.notify(func() { t.inbox = append(t.inbox, j) }) {
+	if !t.notify(func() { t.slot.Add(j) }) {
 		t.answer(j, Reply{Status: NotLeader})
 	}
 }
@@ -88,88 +103,91 @@ func (t *tenant) unused() bool {
 }
 
 // takeTurn is called with Manager.mu held, and releases it while the turn runs.
-func (t *tenant) takeTurn(x *executor) {
-	m, now := t.m, t.m.now()
-	m.coalescer.turns++
-	if t.state, t.turnBegan = running, now; now-t.readyAt < promptLag {
-		m.caughtUp = now
-	} else {
-		m.coalescer.lateTurns++
+func (t *tenant) takeTurn(w *worker) {
+	m := t.m
+	turn := m.scheduler.BeginTurn(w.Worker, &t.slot, &t.queue)
+	now := turn.Began
+	a := agenda{
+		grant: t.grant, closed: m.closed, idle: t.idle(now),
+		maxWait: m.scheduler.MaxWait(&t.slot, now, m.options.maxWait()),
 	}
-	t.queue.push(t.inbox...)
-	clear(t.inbox)
-	t.inbox = t.inbox[:0]
-	granted, closed, idle := t.grant, m.closed, t.idle(now)
-	if t.grant = nil; granted != nil && granted.err == nil {
-		m.noteLeadership(now)
-		t.beginTakeOver(granted.leadership.Head(), now)
+	if t.grant = nil; a.grant != nil && a.grant.err == nil {
+		m.scheduler.NoteLeadership(turn, &t.slot, a.grant.leadership.Head().Inherited())
 	}
-	x.thread.takingOver.Store(t.takingOver(now))
 	abandoned := t.snapshots.unparkAbandoned(now)
-	maxWait := m.disk.maxWait(t.diskCost, now, m.options.maxWait())
-	queued, diskWaits, oldest := t.queue.len(), x.diskWaits, now
-	if queued > 0 {
-		oldest = t.queue.peek().arrived
-	}
 	m.mu.Unlock()
 
 	for _, r := range abandoned {
 		t.panics(r.close)
 	}
-	if t.panics(func() {
-		if granted != nil {
-			t.accept(granted, now)
-		}
-		if t.leadership != nil && (closed || idle || t.headState != headSound || t.leadership.Lost()) {
-			t.releaseLeadership()
-		}
-		switch {
-		case closed:
-			t.refuseAll(Reply{Status: NotLeader})
-		case t.leadership != nil:
-			if t.repair(x) {
-				t.meteredTurn(x, now, maxWait)
-			}
-		case t.asking:
-			t.refuseOverdue(now)
-		case t.queue.len()+t.waiting.len() > 0 || t.large.untidy:
-			t.ask(now)
-		}
-	}) {
-		t.abandonTurn(x)
+	if t.panics(func() { t.follow(a, w, now) }) {
+		t.abandonTurn(w.x)
 	}
 
 	m.mu.Lock()
-	if x.diskWaits == diskWaits {
-		m.coalescer.inTurns += min(m.now()-now, 2*roundWait) // for the rest it was detached
+	t.endTurn(turn)
+	m.evict(now)
+}
+
+// An agenda is what a turn has found under Manager.mu.
+type agenda struct {
+	grant        *grant
+	closed, idle bool
+	maxWait      time.Duration
+}
+
+// follow gets or releases the leadership as it is needed, and runs the calls if there is one.
+func (t *tenant) follow(a agenda, w *worker, now time.Duration) {
+	if a.grant != nil {
+		t.accept(a.grant, w, now)
 	}
-	m.disk.noteTurn(&t.diskCost, now, turnReport{
-		calls: queued - t.queue.len(), misses: x.diskWaits - diskWaits, queued: now - oldest, took: m.now() - now,
-	})
-	again := t.state == rerun || t.leadership != nil && (t.headState != headSound || t.hasRunnable())
-	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
-	t.awaitsGrant = t.asking && t.queue.len()+t.waiting.len() > 0
-	t.bulky, t.shownTxn, t.meter.hadTurn = t.bulk.yielding(), t.txn, t.meter.hadTurn || queued > 0
-	if t.txn == nil && m.tenants[t.group] == t { // what a transaction takes has its own limit
+	unwanted := a.closed || a.idle
+	if t.leadership != nil && (unwanted || t.headState != headSound || t.leadership.Lost()) {
+		t.releaseLeadership()
+	}
+	switch {
+	case a.closed:
+		t.refuseAll(Reply{Status: NotLeader})
+	case t.leadership != nil:
+		if t.repair(w) {
+			t.meteredTurn(w, now, a.maxWait)
+		}
+	case t.asking:
+		t.refuseOverdue(now)
+	case t.hasCalls() || t.large.untidy:
+		t.ask(now)
+	}
+}
+
+func (t *tenant) hasCalls() bool { return t.queue.Len()+t.waiting.len() > 0 }
+
+// endTurn publishes what the turn has left, and forgets the tenant if that is nothing. It needs Manager.mu.
+func (t *tenant) endTurn(turn scheduler.Turn) {
+	m := t.m
+	t.inTransaction, t.shownTxn, t.awaitsGrant = t.txn != nil, t.txn, t.asking && t.hasCalls()
+	t.slot.Bulk, t.meter.hadTurn = t.bulk.yielding(), t.meter.hadTurn || turn.Calls > 0
+	more := t.leadership != nil && (t.headState != headSound || t.hasRunnable())
+	again := m.scheduler.EndTurn(turn, &t.slot, &t.queue, more)
+	if m.tenants[t.group] != t {
+		return
+	}
+	if t.txn == nil { // what a transaction takes has its own limit
 		m.residence.book(t, t.measure())
 	}
-	if again {
-		m.schedule(t, m.now())
-	} else if t.leadership == nil && !t.asking && t.unused() && m.tenants[t.group] == t {
+	if leads := t.leadership != nil || t.asking; !again && !leads && t.unused() {
 		delete(m.tenants, t.group)
-		m.shelf.put(t, now)
+		m.clients.keep(t, turn.Began)
 		m.readMeter(t)
 		m.residence.book(t, 0)
 	}
-	m.evict(now)
 }
 
 func (t *tenant) refuseAll(r Reply) {
 	for t.waiting.len() > 0 {
 		t.answer(t.waiting.pop(), r)
 	}
-	for t.queue.len() > 0 {
-		t.answer(t.queue.pop(), r)
+	for t.queue.Len() > 0 {
+		t.answer(t.queue.Pop(), r)
 	}
 }
 

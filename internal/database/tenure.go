@@ -1,10 +1,6 @@
 package database
 
-import (
-	"time"
-
-	"github.com/flotilla-db/flotilla/internal/pages"
-)
+import "time"
 
 // A headState says what a leadership's head is still good for. It only ever rises, until the next grant.
 type headState uint8
@@ -28,18 +24,18 @@ const grantWait = 3 * time.Second
 
 // refuseOverdue leaves the request to the host standing, so that the replay is still hurried.
 func (t *tenant) refuseOverdue(now time.Duration) {
-	if now-t.askedAt < grantWait {
+	if now-t.askedAt < grantWait || t.m.options.patient {
 		return
 	}
 	overdue := func(j *job) bool { return !j.System && now-j.arrived >= grantWait }
 	for t.waiting.len() > 0 && overdue(t.waiting.peek()) {
 		t.answer(t.waiting.pop(), notApplied(notReady))
 	}
-	for range t.queue.len() {
-		if j := t.queue.pop(); overdue(j) {
+	for range t.queue.Len() {
+		if j := t.queue.Pop(); overdue(j) {
 			t.answer(j, notApplied(notReady))
 		} else {
-			t.queue.push(j)
+			t.queue.Push(j)
 		}
 	}
 }
@@ -47,14 +43,21 @@ func (t *tenant) refuseOverdue(now time.Duration) {
 func (t *tenant) ask(now time.Duration) {
 	t.asking, t.askedAt, t.large.untidy = true, now, false
 	lost := func() { t.notify(func() {}) }
+	// Clients' calls may be waiting for one of Flotilla's own.
+	mayWait := t.queue.Len() > 0 && !t.queue.Peek().System
 	t.m.host.Lead(t.group, lost, func(granted leadership, err error) {
-		if !t.notify(func() { t.grant = &grant{granted, err} }) && err == nil {
+		deliver := func() {
+			if t.grant = (&grant{granted, err}); err == nil && mayWait {
+				t.m.scheduler.ScheduleOpening(&t.slot, t.m.now())
+			}
+		}
+		if !t.notify(deliver) && err == nil {
 			granted.Release()
 		}
 	})
 }
 
-func (t *tenant) accept(g *grant, now time.Duration) {
+func (t *tenant) accept(g *grant, w *worker, now time.Duration) {
 	t.asking = false
 	if g.err != nil {
 		t.refuseAll(refusal(g.err))
@@ -63,25 +66,13 @@ func (t *tenant) accept(g *grant, now time.Duration) {
 	t.leadership, t.head, t.headState = g.leadership, g.leadership.Head(), headSound
 	t.repairState = unchecked
 	t.head.WaitWith(t.awaitMemory)
+	t.head.BeforeWaiting(w.beforeWaiting) // its first page is read at once
 	t.large.tidy(now)
 }
 
 // releaseLeadership ends the leadership, and with it all that was made from its head.
 func (t *tenant) releaseLeadership() {
-	t.disconnect()
+	t.lose(leaderChanged)
 	t.leadership.Release()
 	t.leadership, t.head = nil, nil
 }
-
-// A new leader that inherits more than minInherited of deltas replays them in its first turns, and reads
-// its keys. That is the node's work, so for takeOverTime a long turn is not taken for a slow query.
-const minInherited, takeOverTime = 64 << 10, time.Second
-
-// beginTakeOver and takingOver need Manager.mu.
-func (t *tenant) beginTakeOver(head *pages.Head, now time.Duration) {
-	if head.Inherited() > minInherited {
-		t.takeOverEnd = now + takeOverTime
-	}
-}
-
-func (t *tenant) takingOver(now time.Duration) bool { return now < t.takeOverEnd }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
@@ -76,7 +77,7 @@ func (t *tenant) judge(j *job) error {
 func (w *watch) judge() error {
 	err := w.tenant.judge(w.call)
 	if err == nil && w.txn != nil && w.tenant.m.revokesAny(w.txn) {
-		return errTransactionLost
+		return stream.ErrLost
 	}
 	return err
 }

@@ -16,7 +16,7 @@ func (h *fakeHost) awaitWriters(n int) {
 	h.tb.Helper()
 	h.await("writers wait", func() bool {
 		t := h.m.tenants[1]
-		return t != nil && t.state == resting && t.waiting.len() == n
+		return t != nil && t.slot.Resting() && t.waiting.len() == n
 	})
 }
 
@@ -24,10 +24,10 @@ func (h *fakeHost) awaitWriters(n int) {
 func (h *fakeHost) atRest(change func(*tenant)) {
 	h.await("the tenant rests", func() bool {
 		t := h.m.tenants[1]
-		if t.state == resting {
+		if t.slot.Resting() {
 			change(t)
 		}
-		return t.state == resting
+		return t.slot.Resting()
 	})
 }
 
@@ -352,7 +352,7 @@ func TestATransactionTakesItsSnapshotAtItsFirstStatement(t *testing.T) {
 	write := b.send(insertTwo)
 	h.await("the write waits or is done", func() bool {
 		t := h.m.tenants[1]
-		return len(write) > 0 || t.state == resting && t.waiting.len() == 1
+		return len(write) > 0 || t.slot.Resting() && t.waiting.len() == 1
 	})
 	if len(write) > 0 {
 		t.Error("a write has passed a transaction that will not see it")
@@ -384,7 +384,7 @@ func TestADeferredTransactionStaysOnNoSnapshotBeforeItsFirstStatement(t *testing
 	write := h.client().send(insertTwo)
 	h.await("the write waits or is done", func() bool {
 		t := h.m.tenants[1]
-		return len(write) > 0 || t.state == resting && t.waiting.len() == 1
+		return len(write) > 0 || t.slot.Resting() && t.waiting.len() == 1
 	})
 	if done := len(write) > 0; a.read(a.send(all, closeStream)) == "1 ok" && done {
 		t.Error("the first statement missed a write that had been acknowledged")

@@ -2,28 +2,30 @@ package database
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
+	"github.com/flotilla-db/flotilla/internal/database/scheduler"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // runTurn runs queued calls back to back, and commits all that they wrote as one delta.
-func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
+func (t *tenant) runTurn(w *worker, start, maxWait time.Duration) {
 	t.settings = t.leadership.Settings()
-	t.head.BeforeWaiting(x.beforeWaiting)
+	t.head.BeforeWaiting(w.beforeWaiting)
 	// Unless this database had the last turn too, nothing of it is in the processor's cache.
-	cold := x.lastGroup != t.group
-	if x.lastGroup = t.group; cold {
+	cold := w.lastGroup != t.group
+	if w.lastGroup = t.group; cold {
 		t.prefetch()
 	}
 	t.dropStandIn()
 	t.dropEndedTransaction()
 	t.expireTransaction(start)
 	for now := start; t.hasRunnable() && t.headState == headSound; {
-		if now-start > turnTime || t.head.Unsealed() > turnBytes {
+		if now-start > w.TurnTime() || t.head.Unsealed() > scheduler.TurnBytes {
 			break
 		}
 		j := t.next(now)
@@ -32,19 +34,10 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 			now = t.m.now()
 			continue
 		}
-		t.waitedForMemory = 0
-		before, diskWaits := t.head.Unsealed(), x.diskWaits
-		if t.dispatchSafely(x, j); t.conn != nil {
-			t.conn.Unreserve()
-			t.head.Pause()
-		}
-		began := now
-		if now = t.m.now(); x.conn != nil && !x.noWrites { // a refusal tells nothing
-			changed := max(t.head.Unsealed()-before, 0)
-			t.bulk.noteCall(now, t.conn == nil || changed > bulkBytes ||
-				now-began > bulkTime && x.diskWaits == diskWaits, changed)
-		}
-		if x.reset(); t.bulk.yielding() {
+		inOwnTransaction := j.System && t.txn != nil
+		now = t.runCall(w, j, now)
+		// A migration shares its entry with no write that has waited for it, or the dry run of its undo would miss that.
+		if t.bulk.yielding() || inOwnTransaction && t.txn == nil {
 			break
 		}
 	}
@@ -57,12 +50,38 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 	}
 }
 
+// runCall dispatches a call, notes whether it was bulk work, and returns when it ended.
+func (t *tenant) runCall(w *worker, j *job, began time.Duration) (now time.Duration) {
+	first := !j.hadTurn
+	j.hadTurn, j.reusable, t.waitedForMemory = true, false, 0
+	x, before, diskWaits := w.x, t.head.Unsealed(), w.DiskWaits()
+	if t.dispatchSafely(x, j); t.conn != nil {
+		t.conn.Unreserve()
+		t.head.Pause()
+	}
+	now = t.m.now()
+	putBack := j.shares && j.unshared
+	if ran := x.conn != nil && !x.noWrites; ran && !putBack { // a refusal tells nothing
+		changed := max(t.head.Unsealed()-before, 0)
+		undone, slow := t.conn == nil, now-began > bulkTime && w.DiskWaits() == diskWaits
+		t.bulk.noteCall(now, undone || slow || changed > bulkBytes, changed)
+	}
+	x.reset()
+	if last := len(t.held) - 1; first && last >= 0 && t.held[last] == j {
+		j.reusable = j.wentStraight()
+	}
+	return now
+}
+
+// mostFetched bounds what is asked for of a call or a response.
+const mostFetched = 2 << 10
+
 func (t *tenant) prefetch() {
 	prefetch.Value(t)
 	prefetch.Value(t.keys)
 	prefetch.Value(t.head)
 	prefetch.Value(t.conn)
-	next := t.queue.first(fullTurn)
+	next := t.queue.First(scheduler.FullTurn)
 	for _, j := range next {
 		prefetch.Value(j)
 	}
@@ -70,125 +89,21 @@ func (t *tenant) prefetch() {
 		t.conn.Prefetch()
 	}
 	for _, j := range next {
-		prefetch.Slice(j.Body[:min(len(j.Body), 2<<10)])
+		prefetch.Slice(j.Body[:min(len(j.Body), mostFetched)])
 	}
 }
 
 const waitedTooLong = "the call waited too long behind other work on its database or node; retry"
 
 func (t *tenant) hasRunnable() bool {
-	return t.queue.len() > 0 || t.txn == nil && t.waiting.len() > 0
+	return t.queue.Len() > 0 || t.txn == nil && t.waiting.len() > 0
 }
 
 func (t *tenant) next(now time.Duration) *job {
 	if t.txn == nil && t.waiting.len() > 0 {
 		return t.waiting.next(now)
 	}
-	return t.queue.pop()
-}
-
-// dispatch decides where a call runs.
-func (t *tenant) dispatch(x *executor, j *job) {
-	// A leader that has been deposed would refuse a token from after a revocation that it has missed,
-	// the tokens and batons of the name's next database, and calls from after the end of a suspension.
-	if (j.newerThan(t.cutoff(t.settings)) || t.mayNotWrite(j)) && t.confirmFirst(j) {
-		return
-	}
-	j.cutoff = t.cutoff(t.settings)
-	if r, bad := t.refuseToken(j, t.settings); bad {
-		t.answer(j, r)
-		return
-	}
-	if t.checkTicket(j) {
-		return
-	}
-	if err := x.load(j); err != nil {
-		if err == errBaton && t.confirmFirst(j) {
-			return
-		}
-		reply, short := shortage(err)
-		if err == errBaton && asksAboutForeignBaton(&x.pipeline) {
-			reply = Reply{Status: OK, Body: Failure(j.Call, errForeignEnd.Code, errForeignEnd.Message)}
-		} else if !short {
-			reply = Reply{Status: BadRequest, Message: err.Error()}
-			t.loseTransactionOf(x, j)
-		}
-		t.answer(j, reply)
-		return
-	}
-	s := x.stream.step
-	if j.hangsUpLate(s, t.txn) {
-		t.answer(j, notApplied("the transaction has gone on"))
-		return
-	}
-	if partedFromItsBegin(t, x, j) {
-		return
-	}
-	if t.txn != nil && t.txn.step.txn == x.stream.left {
-		t.disconnect()
-	}
-	j.recorded = s.commitRow != 0 // it gets the transaction's next step, or its fate
-	// A transaction on a snapshot needs no majority, but only the present leader knows that the token has
-	// not been revoked, nor the database deleted.
-	if x.stream.home != "" && t.confirmFirst(j) || t.refer(&x.stream, j) || t.continueOnReader(x, j) {
-		return
-	}
-	if t.txn != nil && t.txn.step.txn == s.txn {
-		revoked := t.txn.cutoff != 0 && t.txn.cutoff != t.cutoff(t.settings) || t.mayNotWrite(j)
-		if t.txn.step == s && x.stream.mark == unmarked && !revoked {
-			// A transaction was admitted when it began. Refusing it now would only prolong it.
-			t.write(x, j, nil)
-			return
-		}
-		// The call will be told that its transaction is lost, so no other may commit it later.
-		t.disconnect()
-	}
-
-	writeRefusal := t.leadership.AdmitInPlace()
-	if t.mayNotWrite(j) {
-		writeRefusal = errSuspended
-	}
-	if writeRefusal == nil && t.txn == nil && x.seemsToWrite() {
-		if t.bulk.yield(j) {
-			return
-		}
-		writeRefusal = t.bulk.throttle(j)
-	}
-	if writeRefusal != nil {
-		if err := t.leadership.Admit(false); err != nil {
-			t.answer(j, refusal(err))
-			return
-		}
-	}
-	switch {
-	case j.Key != "" && t.replayKey(j):
-	case s.commitRow != 0 && t.replayCommit(j, s):
-	case s.commitRow != 0 && t.recordsTermsFirst(x, j):
-	case t.txn == nil && j.unrecorded != nil:
-		t.recordAlone(j, j.unrecorded)
-	case t.txn == nil && t.bulk.mayGetStuck(x, j):
-		t.divert(j)
-	case t.txn == nil:
-		t.write(x, j, writeRefusal)
-	case j.needsWriter || x.seemsToWrite() || x.seemsToBegin():
-		t.waiting.push(j, x.pipeline.Closes())
-	default:
-		t.divert(j)
-	}
-}
-
-// confirmFirst reports whether a call must wait for a majority to confirm this leader, and come again.
-// Its transaction is not touched, and so outlives a failure of this.
-func (t *tenant) confirmFirst(j *job) bool {
-	switch {
-	case j.admitted:
-		return false
-	case t.leadership.Admit(false) == multiraft.ErrNoQuorum:
-		t.answer(j, refusal(multiraft.ErrNoQuorum))
-	default:
-		t.hold(j, nil)
-	}
-	return true
+	return t.queue.Pop()
 }
 
 // holdOr is hold for a call that has changed nothing. Without room for its response it gets that status.
@@ -203,13 +118,19 @@ func (t *tenant) holdOr(j *job, response []byte, status Status) {
 // hold keeps a response, if any, until the turn's commit. It must have passed mayHold.
 func (t *tenant) hold(j *job, response []byte) {
 	j.response, j.held = response, true
+	if t.held == nil {
+		t.held = make([]*job, 0, 1+min(t.queue.Len(), scheduler.FullTurn))
+	}
 	t.held = append(t.held, j)
+	if response != nil {
+		t.sharing.noteHeld(j)
+	}
 }
 
 // commit ends the turn. Its success proves both that all the held calls saw is committed, and
 // that this node still led after they arrived.
 func (t *tenant) commit() {
-	if len(t.held) == 0 {
+	if t.sharing.end(); len(t.held) == 0 {
 		return
 	}
 	held := t.held
@@ -228,21 +149,28 @@ func (t *tenant) commit() {
 	t.held = nil
 	made, receipts := t.m.now(), receiptsOf(held)
 	t.leadership.Enclose(receipts)
-	t.leadership.Commit(delta, func(err error) {
+	done := func(err error) {
 		if err == nil {
-			t.waiting.confirmedTo.Store(int64(made))
+			t.waiting.confirm(made)
 		}
 		buffers.Free(delta)
 		buffers.Free(receipts)
 		t.releaseAll(held, err)
-	})
+	}
+	if !slices.ContainsFunc(held, (*job).needsLoop) {
+		done = t.m.host.Beside(done)
+	}
+	t.leadership.Commit(delta, done)
 }
+
+// needsLoop reports whether there is more to a held job's release than its answer.
+func (j *job) needsLoop() bool { return j.response == nil || j.reader != nil }
 
 // seal returns the turn's delta, and gives its readers their snapshots.
 func (t *tenant) seal() (delta []byte, panicked error) {
 	defer sqlite.Contain(&panicked)
 	if delta = t.large.sealHead(); t.keys != nil {
-		t.keys.unsealedFrom = 0
+		t.keys.Sealed()
 	}
 	for _, j := range t.held {
 		if j.reader == nil {
@@ -257,12 +185,24 @@ func (t *tenant) seal() (delta []byte, panicked error) {
 }
 
 func (t *tenant) releaseAll(held []*job, err error) {
+	// The turn was some rounds ago. Each response is about to be copied, and each body to be written to as it is freed.
+	first := held[:min(len(held), scheduler.FullTurn)]
+	for _, j := range first {
+		prefetch.Value(j)
+	}
+	for _, j := range first {
+		prefetch.Slice(j.response[:min(len(j.response), mostFetched)])
+		prefetch.Slice(j.Body[:min(len(j.Body), 1)])
+	}
 	for _, j := range held {
-		t.attend(j, func() { t.release(j, err) })
+		reusable := j.reusable && err == nil // any other job may be another goroutine's once it is released
+		if t.attend(j, func() { t.release(j, err) }); reusable {
+			j.recycle()
+		}
 	}
 }
 
-// release acts on the outcome of a job's turn. It runs on the host's loop.
+// release acts on the outcome of a job's turn. If the job needs that, it runs on the host's loop.
 func (t *tenant) release(j *job, err error) {
 	j.admitted = err == nil
 	if err == nil && j.reader != nil {

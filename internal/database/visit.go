@@ -1,6 +1,10 @@
 package database
 
-import "time"
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database/stream"
+)
 
 // A transaction on a snapshot stays where it is when leadership moves. Its baton names that node, and
 // the new leader, once it has admitted a call, refers it there.
@@ -19,7 +23,7 @@ func (x *executor) shareable() bool {
 
 // share reports whether it has referred a call, whose turn has just committed, to the followers.
 func (t *tenant) share(j *job) bool {
-	backlog := t.m.reads.Len()
+	backlog := t.m.scheduler.Reads()
 	if j.sharer == nil || backlog == 0 {
 		return false
 	}
@@ -29,8 +33,8 @@ func (t *tenant) share(j *job) bool {
 }
 
 // refer reports whether it has sent a call to the node that has its transaction.
-func (t *tenant) refer(s *stream, j *job) bool {
-	home := s.home
+func (t *tenant) refer(s *stream.State, j *job) bool {
+	home := s.Home
 	if home == "" || home == t.m.options.Node || j.Stage != First {
 		return false
 	}
@@ -59,7 +63,7 @@ func (t *tenant) readerFor(x *executor, j *job) *reader {
 	if r, taken := t.snapshots.unpark(&x.stream, j); taken {
 		return r
 	}
-	if 2*uint64(t.m.reads.Len()) >= j.Referral.Backlog {
+	if 2*uint64(t.m.scheduler.Reads()) >= j.Referral.Backlog {
 		return nil
 	}
 	snapshot := t.snapshots.pinAt(j.Referral.At)

@@ -13,7 +13,7 @@ func TestALongReadOutlivesItsLeadership(t *testing.T) {
 	h.expect("ok", "CREATE TABLE u AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 5000")
 	a.expect("ok", "BEGIN READONLY")
 	report := a.send(longRead, "SELECT count(*) FROM u")
-	h.await("it runs", func() bool { return h.m.reads.Len() == 1 || len(report) > 0 })
+	h.await("it runs", func() bool { return h.m.scheduler.Reads() == 1 || len(report) > 0 })
 	h.depose(multiraft.ErrNotApplied, false)
 	h.expect("ok", "DELETE FROM u")
 	a.check(report, "300000 5000")
@@ -48,7 +48,7 @@ func TestABusyLeaderRefersALongReadToAReplicaThatHasCaughtUp(t *testing.T) {
 	leader.expect("300000 ok", longRead, closeStream) // an idle leader keeps it
 	leader.expect("ok", insertTwo)
 	leader.client().send(endless)
-	leader.await("it is busy", func() bool { return leader.m.reads.Len() == 1 })
+	leader.await("it is busy", func() bool { return leader.m.scheduler.Reads() == 1 })
 	report := []string{longRead, all, closeStream}
 	r := <-leader.client().send(report...)
 	if r.Status != Referred || r.Leader != "" {
@@ -61,7 +61,7 @@ func TestABusyLeaderRefersALongReadToAReplicaThatHasCaughtUp(t *testing.T) {
 	visitor.expect("300000 1,2 ok", report...)
 	visitor.expect("not_leader", longRead, insertThree, closeStream)
 	follower.client().send(endless)
-	follower.await("it is as busy", func() bool { return follower.m.reads.Len() == 1 })
+	follower.await("it is as busy", func() bool { return follower.m.scheduler.Reads() == 1 })
 	visitor.expect("not_leader", report...)
 	follower.expect("1,2", all)
 
@@ -72,7 +72,7 @@ func TestABusyLeaderRefersALongReadToAReplicaThatHasCaughtUp(t *testing.T) {
 func TestALeaderThatIsNotConfirmedRefersNothing(t *testing.T) {
 	h := withTable(t, Options{MaxCallTime: time.Hour})
 	h.client().send(endless)
-	h.await("it is busy", func() bool { return h.m.reads.Len() == 1 })
+	h.await("it is busy", func() bool { return h.m.scheduler.Reads() == 1 })
 	h.set(func() { h.paused = true })
 	a := h.client()
 	report := a.send(longRead, closeStream)

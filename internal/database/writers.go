@@ -1,6 +1,10 @@
 package database
 
-import "time"
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database/scheduler"
+)
 
 // writers are the calls that wait for a database's open transaction.
 //
@@ -12,10 +16,11 @@ import "time"
 //   - for a while after a timeout the others go newest first, as the likeliest to have a client;
 //   - one that has waited through a timeout gets less time for its second call (idlePenalty).
 type writers struct {
-	closing     queue[*job]
-	lasting     queue[*job]
+	closing     scheduler.Queue[*job]
+	lasting     scheduler.Queue[*job]
 	lastTimeout time.Duration // of a transaction
 	lifoUntil   time.Duration
+	answered    answeredBegins
 	confirmedTo counter // when the last commit that has succeeded was made
 }
 
@@ -24,34 +29,41 @@ type writers struct {
 // also wait, holding the lock, until that transaction is durable.
 func (w *writers) confirmed(j *job) bool { return j.arrived < time.Duration(w.confirmedTo.Load()) }
 
-func (w *writers) len() int { return w.closing.len() + w.lasting.len() }
+// confirm takes when a commit that has succeeded was made. Such news may come out of order.
+func (w *writers) confirm(made time.Duration) {
+	for was := w.confirmedTo.Load(); was < int64(made) && !w.confirmedTo.CompareAndSwap(was, int64(made)); {
+		was = w.confirmedTo.Load()
+	}
+}
+
+func (w *writers) len() int { return w.closing.Len() + w.lasting.Len() }
 
 func (w *writers) push(j *job, closes bool) {
 	if closes {
-		w.closing.push(j)
+		w.closing.Push(j)
 	} else {
-		w.lasting.push(j)
+		w.lasting.Push(j)
 	}
 }
 
 // next takes the call that should run now.
 func (w *writers) next(now time.Duration) *job {
 	switch {
-	case w.closing.len() > 0:
-		return w.closing.pop()
+	case w.closing.Len() > 0:
+		return w.closing.Pop()
 	case now < w.lifoUntil:
-		return w.lasting.popNewest()
+		return w.lasting.PopNewest()
 	}
-	return w.lasting.pop()
+	return w.lasting.Pop()
 }
 
 // peek and pop are of the call that has waited longest.
-func (w *writers) peek() *job { return w.oldest().peek() }
-func (w *writers) pop() *job  { return w.oldest().pop() }
+func (w *writers) peek() *job { return w.oldest().Peek() }
+func (w *writers) pop() *job  { return w.oldest().Pop() }
 
-func (w *writers) oldest() *queue[*job] {
-	if w.lasting.len() == 0 ||
-		w.closing.len() > 0 && w.closing.peek().arrived < w.lasting.peek().arrived {
+func (w *writers) oldest() *scheduler.Queue[*job] {
+	if w.lasting.Len() == 0 ||
+		w.closing.Len() > 0 && w.closing.Peek().arrived < w.lasting.Peek().arrived {
 		return &w.closing
 	}
 	return &w.lasting

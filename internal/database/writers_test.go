@@ -25,7 +25,7 @@ func TestOnlyABeginThatWasConfirmedAsItWaitedGoesAheadOfTheLastCommit(t *testing
 		begun := second.send(c.call...)
 		h.await("it waits", func() bool {
 			t := h.m.tenants[1]
-			return t.state == resting && t.waiting.len() == 1
+			return t.slot.Resting() && t.waiting.len() == 1
 		})
 		if c.confirmed {
 			first.expect("1,2", all)
@@ -34,7 +34,7 @@ func TestOnlyABeginThatWasConfirmedAsItWaitedGoesAheadOfTheLastCommit(t *testing
 		first.send("COMMIT")
 		h.await("it has the lock", func() bool {
 			t := h.m.tenants[1]
-			return t.state == resting && t.waiting.len() == 0
+			return t.slot.Resting() && t.waiting.len() == 0
 		})
 		if ahead := len(begun) > 0; ahead != c.ahead {
 			t.Fatalf("%+v: it went ahead: %t", c, ahead)

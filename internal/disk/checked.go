@@ -77,7 +77,12 @@ func (c *Checked) resize(size int64) {
 // A blockReader fills p from the file itself.
 type blockReader func(p []byte, off int64) error
 
+// readFile tries memory first. A temporary file is mostly there, and a read that expects to wait gives up
+// its processor: see journal/bugs/import-runs-out-of-time.md.
 func (c *Checked) readFile(p []byte, off int64) error {
+	if c.File.ReadCached(p, off) {
+		return nil
+	}
 	n, err := c.File.ReadAt(p, off)
 	if clear(p[n:]); errors.Is(err, io.EOF) {
 		return nil // the checksums decide

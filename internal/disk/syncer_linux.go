@@ -4,7 +4,9 @@ package disk
 
 import (
 	"os"
+	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +29,7 @@ type Syncer struct {
 	written                uintptr
 	failure                syscall.Errno // of the sync
 	stat                   unix.Stat_t
+	syncFrom, syncUntil    unix.Timespec
 	count                  uint64 // read from and written to the eventfds
 }
 
@@ -42,9 +45,21 @@ func NewSyncer() (_ *Syncer, err error) {
 	}
 	go func() {
 		defer close(s.gone)
+		runtime.LockOSThread() // for good, so that no other goroutine gets the thread
+		askForShortSlices()
 		s.run()
 	}()
 	return s, nil
+}
+
+// askForShortSlices lets this thread have the CPU as soon as it wakes. It needs a few microseconds each time, and would
+// otherwise wait for the round that is running, at both ends of a write. That takes no privilege, and works from Linux 6.12.
+func askForShortSlices() {
+	const slice = 100 * time.Microsecond // the shortest that there is
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
+		attr.Runtime = uint64(slice)
+		_ = unix.SchedSetAttr(0, attr, 0) // failing costs only time
+	}
 }
 
 // run is one long system call to the runtime. So no stack may grow in it, and no pointer be stored.
@@ -63,7 +78,9 @@ func (s *Syncer) run() {
 		}
 		s.written, _, _ = syscall.RawSyscall6(unix.SYS_PWRITE64, s.fd, s.data, s.size, s.offset, 0, 0)
 		if s.written == s.size {
+			syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&s.syncFrom)), 0, 0, 0, 0)
 			_, _, s.failure = syscall.RawSyscall6(unix.SYS_FDATASYNC, s.fd, 0, 0, 0, 0, 0)
+			syscall.RawSyscall6(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&s.syncUntil)), 0, 0, 0, 0)
 			syscall.RawSyscall6(unix.SYS_FSTAT, s.fd, stat, 0, 0, 0, 0)
 		}
 		syscall.RawSyscall6(unix.SYS_WRITE, uintptr(s.ended), count, 8, 0, 0, 0)
@@ -115,6 +132,11 @@ func (s *Syncer) Finish() {
 	default:
 		done(nil)
 	}
+}
+
+// SyncTook returns how long the sync of the last piece took, without its write. It is for done to call.
+func (s *Syncer) SyncTook() time.Duration {
+	return time.Duration(s.syncUntil.Nano() - s.syncFrom.Nano())
 }
 
 // Close waits for the write that is under way, and finishes it.

@@ -2,6 +2,8 @@
 
 package disk
 
+import "time"
+
 // A Syncer takes no Piece on these systems.
 type Syncer struct{}
 
@@ -9,4 +11,5 @@ func NewSyncer() (*Syncer, error)             { return new(Syncer), nil }
 func (*Syncer) Start(Piece, func(error)) bool { return false }
 func (*Syncer) FD() int                       { return -1 }
 func (*Syncer) Finish()                       {}
+func (*Syncer) SyncTook() time.Duration       { return 0 }
 func (*Syncer) Close()                        {}

@@ -102,7 +102,7 @@ func TestASetResumesAfterACrash(t *testing.T) {
 	set, err := Begin(dir)
 	must(t, err)
 	for _, name := range []string{"kept", "unnamed", "rotten", "recreated"} {
-		_, _, err := set.Add(name, 1, of("old"))
+		_, _, err := set.Add(name, 1, of("old"), unsuspended)
 		must(t, err)
 	}
 	_, err = set.manifest.WriteString(`{"name":"torn","si`)
@@ -113,12 +113,12 @@ func TestASetResumesAfterACrash(t *testing.T) {
 
 	set, err = Begin(dir)
 	must(t, err)
-	_, _, err = set.Add("rotten", 1, of("new"))
+	_, _, err = set.Add("rotten", 1, of("new"), unsuspended)
 	wantError(t, err, "checksum")
-	_, _, err = set.Add("recreated", 2, of("new"))
+	_, _, err = set.Add("recreated", 2, of("new"), unsuspended)
 	wantError(t, err, "another database")
 	for name, want := range map[string]string{"kept": "old", "unnamed": "new", "torn": "new"} {
-		_, _, err := set.Add(name, 1, of("new"))
+		_, _, err := set.Add(name, 1, of("new"), unsuspended)
 		must(t, err)
 		wantFile(t, in(name+Suffix), want)
 	}
@@ -169,3 +169,5 @@ func TestAFileInUseIsNoSource(t *testing.T) {
 	_, err = io.ReadAll(io.NewSectionReader(source, 0, source.Size()))
 	wantError(t, err, "changed")
 }
+
+func unsuspended() (Suspension, error) { return Suspension{}, nil }

@@ -31,10 +31,13 @@ type (
 		// PastUnknown are those that may have had migrations of which they have no record. It is nil if
 		// release 0.1.0 began the export, and then any may have.
 		PastUnknown []string `json:"past_unknown,omitzero"`
+		// Withdrawn are the migrations that the cluster had withdrawn or retired, oldest first.
+		Withdrawn []string `json:"withdrawn,omitempty"`
 	}
 	entry struct {
 		Name string `json:"name"`
 		ID   uint64 `json:"id,string"` // tells the database from another of that name
+		Suspension
 		checksum
 	}
 	ending struct {
@@ -42,6 +45,12 @@ type (
 		Databases int  `json:"databases"`
 	}
 )
+
+// A Suspension says whether a database refused its clients' calls, or only their writes.
+type Suspension struct {
+	Suspended  bool `json:"suspended,omitempty"`
+	WritesOnly bool `json:"writes_only,omitempty"`
+}
 
 // A Manifest says what a directory of exports should hold.
 type Manifest struct {
@@ -108,6 +117,14 @@ func (m *Manifest) Names() []string { return slices.Sorted(maps.Keys(m.entries))
 func (m *Manifest) Lists(name string) bool {
 	_, ok := m.entries[name]
 	return ok
+}
+
+// SuspensionOf returns that of a database when its file was written. The manifest may be nil.
+func (m *Manifest) SuspensionOf(name string) Suspension {
+	if m == nil {
+		return Suspension{}
+	}
+	return m.entries[name].Suspension
 }
 
 // encode writes all but the ending.

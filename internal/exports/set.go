@@ -103,9 +103,9 @@ func (s *Set) tidy() error {
 // Began returns when the first run began.
 func (s *Set) Began() time.Time { return s.earlier.Began }
 
-// RecordHolds notes which databases get no migrations. One whose file is kept from an earlier run
-// keeps the hold that it had then.
-func (s *Set) RecordHolds(names []string, pastUnknown ...string) error {
+// RecordHolds notes which databases get no migrations, and which migrations no database gets. One whose file is
+// kept from an earlier run keeps the hold that it had then.
+func (s *Set) RecordHolds(names, withdrawn []string, pastUnknown ...string) error {
 	held := append([]string{}, names...)
 	for _, name := range s.earlier.Held {
 		if s.earlier.Lists(name) && !slices.Contains(held, name) {
@@ -113,13 +113,15 @@ func (s *Set) RecordHolds(names []string, pastUnknown ...string) error {
 		}
 	}
 	if s.earlier.PastUnknown == nil && len(s.earlier.entries) > 0 {
-		return s.append(holds{Held: held})
+		return s.append(holds{Held: held, Withdrawn: withdrawn})
 	}
-	return s.append(holds{held, append([]string{}, slices.Concat(pastUnknown, s.earlier.PastUnknown)...)})
+	return s.append(holds{held, append([]string{}, slices.Concat(pastUnknown, s.earlier.PastUnknown)...), withdrawn})
 }
 
-// Add exports a database, or checks and keeps the file that an earlier run made of it.
-func (s *Set) Add(name string, id uint64, snapshot Snapshot) (size int64, kept bool, _ error) {
+// Add exports a database, or checks and keeps the file that an earlier run made of it. It asks for the state
+// once it has the snapshot.
+func (s *Set) Add(name string, id uint64, snapshot Snapshot, state func() (Suspension, error)) (
+	size int64, kept bool, _ error) {
 	path := filepath.Join(s.dir, name+Suffix)
 	if e, ok := s.earlier.entries[name]; ok {
 		if err := e.checkKept(path, id); err != nil {
@@ -132,8 +134,12 @@ func (s *Set) Add(name string, id uint64, snapshot Snapshot) (size int64, kept b
 		return 0, false, err
 	}
 	defer os.Remove(temp)
+	suspension, err := state()
+	if err != nil {
+		return 0, false, err
+	}
 	// The entry is durable first, so that no crash leaves a file that a later run cannot vouch for.
-	if err := s.append(entry{name, id, sum}); err != nil {
+	if err := s.append(entry{name, id, suspension, sum}); err != nil {
 		return 0, false, err
 	}
 	return sum.Size, false, renameNoReplace(temp, path)

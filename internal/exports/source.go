@@ -21,9 +21,9 @@ type Source struct {
 	file        *os.File
 	paths       []string // as given, and with its links followed
 	opened      os.FileInfo
-	listed      bool   // in a manifest
-	PastUnknown bool   // by that manifest
-	heldAs      string // its database's name, if the manifest says that this was held
+	manifest    *Manifest // that lists it, if any does
+	listedAs    string    // its database's name there
+	PastUnknown bool      // by that manifest
 }
 
 // Open opens a file for import. If the manifest lists it, it must be as it was exported. The
@@ -55,19 +55,26 @@ func Open(path string, m *Manifest) (*Source, error) {
 			s.Close()
 			return nil, err
 		}
-		s.listed, s.PastUnknown = true, m.PastUnknown == nil || slices.Contains(m.PastUnknown, name)
-		if slices.Contains(m.Held, name) {
-			s.heldAs = name
-		}
+		s.manifest, s.listedAs, s.PastUnknown = m, name, m.PastUnknown == nil || slices.Contains(m.PastUnknown, name)
 	}
 	return s, nil
 }
 
 // Held reports whether the file is of a database with this name, from which migrations were held.
-func (s *Source) Held(name string) bool { return name != "" && s.heldAs == name }
+func (s *Source) Held(name string) bool {
+	return s.Listed() && s.listedAs == name && slices.Contains(s.manifest.Held, name)
+}
+
+// Suspension returns that of the database whose file it is, and its id, if it had this name.
+func (s *Source) Suspension(name string) (_ Suspension, id uint64) {
+	if !s.Listed() || s.listedAs != name {
+		return Suspension{}, 0
+	}
+	return s.manifest.SuspensionOf(name), s.manifest.entries[name].ID
+}
 
 // Listed reports whether a manifest vouches that the file is as a cluster exported it.
-func (s *Source) Listed() bool { return s.listed }
+func (s *Source) Listed() bool { return s.manifest != nil }
 
 // Name returns that of the file, less its directory and suffix.
 func (s *Source) Name() string { return strings.TrimSuffix(filepath.Base(s.paths[1]), Suffix) }

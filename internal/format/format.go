@@ -22,8 +22,13 @@ const (
 	// Declaration is a disk's keepers, marks and predecessors, which are sent too.
 	Declaration                    = 2
 	DeclarationWithoutPredecessors = 1
+	// Hearsay is how far other disks have been seen to get, as the answer to a start tells it and the starting
+	// disk stores it. It needs Fourth.
+	Hearsay = 1
 	// Manifest is the last byte of the tag that begins a replica's files hot and hashes.
 	Manifest = 4
+	// Place is the file that says where a node was last admitted to its archive. It needs Fourth.
+	Place = 1
 )
 
 // What a group replicates, which is both stored and sent.
@@ -45,11 +50,14 @@ const (
 	MembershipWithSwap = 8
 	// KeyRow and KeySummary begin the two kinds of row in a database's table of idempotency keys.
 	// UndatedKeyRow is what KeyRow was before it had the time of day, and ErasedKeyRow what an
-	// export leaves of either once its result has expired.
+	// export leaves of any. OwnedKeyRow is KeyRow with the token that may have its result, and needs Fourth.
 	KeyRow        = 3
+	OwnedKeyRow   = 5
 	UndatedKeyRow = 1
 	ErasedKeyRow  = 4
 	KeySummary    = 2
+	// Feed is the rows of a database's change feed, and its cursors. It needs Fourth.
+	Feed = 1
 	// Topology is that document. It also stands for cluster.json and the tables of the directory,
 	// which have no number of their own.
 	Topology = 4
@@ -77,4 +85,6 @@ const (
 	// Archive is a backup: its keys, names and objects, and the encoding of a commit.Run. The points of
 	// the first lack their last change, and a build adds today's objects to an archive of either.
 	Archive = 2
+	// Beat is an archive's sign of life, and its table in the root. It needs Fourth.
+	Beat = 1
 )

@@ -3,8 +3,8 @@ package format
 import "fmt"
 
 // Version is a cluster's version: it says which formats its nodes may write and send. It is
-// replicated, never falls, and rises only when an operator asks and every node can read it. So
-// nodes of two builds can run side by side, and until then the older build can be put back.
+// replicated, never falls, and rises only when every node can read it, and beyond [OldestServed] only
+// when an operator asks. So nodes of two builds can run side by side, and until then the older build can be put back.
 // Allows, in package topology, is the test for it.
 type Version int
 
@@ -14,13 +14,18 @@ const (
 	First Version = iota + 1
 	// Second is that of 0.1.0. Both allow the same, since no earlier build can run beside that one.
 	Second
-	// Third is that of the release after 0.1.0. CHANGELOG.md lists what waits for it.
+	// Third is that of commit 8c37632c.
 	Third
+	// Fourth is that of release 0.2. CHANGELOG.md lists what waits for it.
+	Fourth
 
 	next
 )
 
-// Range is the versions at which a build can serve.
+// OldestServed is the oldest version whose formats this build writes. It raises an older cluster to that by itself.
+const OldestServed = Third
+
+// Range is the versions whose data a build opens.
 type Range struct {
 	Oldest Version `json:"oldest"`
 	Newest Version `json:"newest"`

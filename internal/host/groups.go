@@ -67,23 +67,6 @@ func (h *Host) GroupsWhere(keep func(*multiraft.Status) bool) []multiraft.Status
 	return appendWhere(nil, h, h.groupIDs(), h.engine.Status, keep)
 }
 
-// Changed returns the groups whose status may have changed since the last call. With all, or if it
-// cannot tell, it returns every group, and says so. There can be only one caller.
-func (h *Host) Changed(all bool) (groups []uint64, every bool) {
-	type changed struct {
-		groups   []uint64
-		complete bool
-	}
-	c := look(h, func() (c changed) {
-		c.groups, c.complete = h.engine.TakeChanged()
-		return c
-	})
-	if all || !c.complete {
-		return h.groupIDs(), true
-	}
-	return c.groups, false
-}
-
 // EachStatus is Statuses without the list. visit gets nil for a group without a replica, and must not keep
 // the pointer.
 func (h *Host) EachStatus(groups []uint64, visit func(group uint64, s *multiraft.Status)) {

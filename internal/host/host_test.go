@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,11 +47,7 @@ func newCluster(t *testing.T, size int, file []byte) *cluster {
 		c.nodes = append(c.nodes, &node{name: fmt.Sprint("n", i), addr: "127.0.0.1:0"})
 		c.start(c.nodes[i])
 	}
-	t.Cleanup(func() {
-		for _, n := range c.nodes {
-			c.stop(n)
-		}
-	})
+	t.Cleanup(func() { c.stop(c.nodes...) })
 	config := multiraft.Config{Name: "books"}
 	for i, n := range c.nodes[:3] {
 		config.Members = append(config.Members, multiraft.Member{
@@ -90,9 +87,18 @@ func (c *cluster) start(n *node) {
 	}
 }
 
-func (c *cluster) stop(n *node) {
-	check(c.t, n.host.Close())
-	n.transport.Close()
+// stop ends some nodes at once, since the last of a stop in turn has no peer to vouch for its files.
+func (c *cluster) stop(nodes ...*node) {
+	errs := make([]error, len(nodes))
+	var stops sync.WaitGroup
+	for i, n := range nodes {
+		stops.Go(func() {
+			errs[i] = n.host.Close()
+			n.transport.Close()
+		})
+	}
+	stops.Wait()
+	check(c.t, errors.Join(errs...))
 }
 
 // retry calls try on each node in turn until it succeeds.

@@ -6,12 +6,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestSlicesBeginBetweenRounds(t *testing.T) {
 	var s slack
 	s.init()
-	s.setTaken(true)
+	s.paced.Store(true)
+	s.inRound = true // and nothing is owed, though time has been earned for between rounds
+	s.allowance.Most, s.began = 1, s.began.Add(-time.Second)
 	var inRound atomic.Bool
 	inRound.Store(true)
 	failure := errors.New("the disk failed")
@@ -33,6 +36,6 @@ func TestSlicesBeginBetweenRounds(t *testing.T) {
 		runtime.Gosched()
 	}
 	inRound.Store(false)
-	s.setTaken(false)
+	s.lift()
 	wg.Wait()
 }

@@ -8,20 +8,16 @@ import (
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
-// Up to so many CPUs, the rounds serve the client port and the links too. That spares a switch of threads
-// at every step of a call. With more, the one goroutine would be what the node is short of.
-const portCPUs, linkCPUs = 2, 4
-
 // sockets are the services whose turns the rounds take. Apart from reading, the loop owns them.
 type sockets struct {
 	services []*poll.Service
 	reading  atomic.Bool
 }
 
-// Serve has the rounds take the client port's turns, if that pays on this node, until the host stops or the
-// service is reclaimed.
+// Serve has the rounds take the turns of the client port or the links, until the host stops or the service is
+// reclaimed. That spares a switch of threads at every step of a call. A node with many CPUs does not.
 func (h *Host) Serve(s *poll.Service) {
-	if machine.CPUs() <= portCPUs {
+	if !machine.ManyCPUs() {
 		h.borrow(s)
 	}
 }

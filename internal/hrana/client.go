@@ -49,28 +49,29 @@ func appendBatch(b []byte, stmts []Statement) []byte {
 		}
 		b = append(b, `,"args":[`...)
 		for _, arg := range stmt.Args {
-			b = AppendValue(separate(b), valueOf(arg))
+			b = AppendValue(separate(b), ValueOf(arg))
 		}
 		b = append(b, "]}}"...)
 	}
 	return append(b, "]}}"...)
 }
 
-func valueOf(arg any) Value {
+// ValueOf panics for a type that SQLite lacks.
+func ValueOf(arg any) Value {
 	switch v := arg.(type) {
 	case nil:
 		return Value{}
 	case bool:
 		if v {
-			return valueOf(1)
+			return ValueOf(1)
 		}
-		return valueOf(0)
+		return ValueOf(0)
 	case int:
-		return valueOf(int64(v))
+		return ValueOf(int64(v))
 	case uint32:
-		return valueOf(int64(v))
+		return ValueOf(int64(v))
 	case uint64:
-		return valueOf(int64(v))
+		return ValueOf(int64(v))
 	case int64:
 		return Value{Type: Integer, Int: v}
 	case float64:
@@ -140,9 +141,14 @@ func ParseSteps(body []byte) ([]Result, error) {
 }
 
 // ParseResponse reads the response to any pipeline call.
-func ParseResponse(body []byte) (Response, error) {
+func ParseResponse(body []byte) (Response, error) { return parseResponse(body, false) }
+
+// ParseResponseAroundRows is ParseResponse, but leaves the rows as JSON for a [RowReader].
+func ParseResponseAroundRows(body []byte) (Response, error) { return parseResponse(body, true) }
+
+func parseResponse(body []byte, rawRows bool) (Response, error) {
 	var r Response
-	var p responseParser
+	p := responseParser{rawRows: rawRows}
 	p.reset(body)
 	for key := range p.s.fields {
 		switch string(key) {

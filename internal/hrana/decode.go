@@ -26,6 +26,9 @@ type Pipeline struct {
 	Requests []Request
 	// Room, if set, is asked for so many more bytes as a large call is decoded. See room.go.
 	Room func(bytes int64) bool
+	// Memo is nil unless the call has a known shape. The caller may keep there what holds for all calls
+	// that differ from this one only in their arguments and in the text of their baton.
+	Memo *any
 
 	// An arena that grows leaves earlier slices pointing at its old array, which stays valid. Those
 	// would come to four times the last, so in a large call batches, conditions and blobs share none.
@@ -48,12 +51,12 @@ type Pipeline struct {
 
 // Decode reads the body of a pipeline call. Its errors quote no SQL and no argument.
 func (p *Pipeline) Decode(body []byte) error {
+	if p.decodeKnown(body) {
+		return nil
+	}
 	if !utf8.Valid(body) {
 		p.reset(nil)
 		return ErrNotUnicode
-	}
-	if p.decodeKnown(body) {
-		return nil
 	}
 	err := p.decodeUnknown(body)
 	if err == nil {
@@ -125,7 +128,7 @@ func (p *Pipeline) Release() {
 
 func (p *Pipeline) reset(body []byte) {
 	p.Release()
-	p.Baton, p.Requests, p.requests = nil, nil, p.requests[:0]
+	p.Baton, p.Requests, p.Memo, p.requests = nil, nil, nil, p.requests[:0]
 	p.steps, p.terms, p.blobs = p.steps[:0], p.terms[:0], p.blobs[:0]
 	p.args, p.named = p.args[:0], p.named[:0]
 	p.bodySize = len(body)
@@ -392,7 +395,7 @@ func (p *Pipeline) scalar(t ValueType, token []byte) Value {
 		v.Int, err = strconv.ParseInt(string(text), 10, 64)
 		p.require(err == nil, "an integer value must be a 64-bit decimal in a string")
 	case Float:
-		if n, whole := wholeNumber(token); whole { // JavaScript's clients send all numbers as floats
+		if n, size := wholeNumber(token); size > 0 && size == len(token) { // JavaScript's clients send all numbers as floats
 			v.Float = float64(n)
 			break
 		}
@@ -409,20 +412,21 @@ func (p *Pipeline) scalar(t ValueType, token []byte) Value {
 	return v
 }
 
-// wholeNumber reads an integer other than zero, whose sign would be lost, that a float holds exactly.
-func wholeNumber(token []byte) (n int64, ok bool) {
+// wholeNumber reads the integer with which a text begins, and returns its size. That is zero unless a float holds it
+// exactly, and it has no zero first: that may be malformed, or have a sign that would be lost.
+func wholeNumber(text []byte) (n int64, size int) {
 	const maxDigits = 15
-	digits, negative := bytes.CutPrefix(token, []byte("-"))
-	for i, c := range digits {
-		if c-'0' > 9 || i == maxDigits {
-			return 0, false
-		}
-		n = 10*n + int64(c-'0')
+	first, sign := 0, int64(1)
+	if len(text) > 0 && text[0] == '-' {
+		first, sign = 1, -1
 	}
-	if negative {
-		n = -n
+	for size = first; size < len(text) && text[size]-'0' <= 9; size++ {
+		n = 10*n + int64(text[size]-'0')
 	}
-	return n, n != 0
+	if size == first || size-first > maxDigits || text[first] == '0' {
+		return 0, 0
+	}
+	return sign * n, size
 }
 
 // HadHalfAPair reports whether a decoded text had half of a surrogate pair. All others are UTF-8.

@@ -97,11 +97,14 @@ type Description struct {
 	IsReadOnly bool
 }
 
-// The codes of the two outcomes that are Flotilla's and not SQLite's.
+// The codes of the outcomes that are Flotilla's and not SQLite's.
 const (
-	CodeNotApplied     = "NOT_APPLIED"         // nothing changed and nothing will: safe to retry
-	CodeKeyExpired     = "IDEMPOTENCY_EXPIRED" // not run, since an earlier call with its key was
-	CodeOutcomeUnknown = "OUTCOME_UNKNOWN"     // applied wholly or not at all
+	CodeNotApplied     = "NOT_APPLIED"          // nothing changed and nothing will: safe to retry
+	CodeOutcomeUnknown = "OUTCOME_UNKNOWN"      // applied wholly or not at all
+	CodeSuspended      = "DATABASE_SUSPENDED"   // nothing changed, and no retry helps until an operator resumes the database
+	CodeKeyExpired     = "IDEMPOTENCY_EXPIRED"  // not run, since an earlier call with its key was
+	CodeKeyMismatch    = "IDEMPOTENCY_MISMATCH" // not run, since another request has had its key
+	CodeKeyCommitted   = "KEY_COMMITTED"        // not begun, since a transaction with its key has committed
 )
 
 // Error is the failure of a request or a step, as a client receives it.

@@ -1,6 +1,9 @@
 package hrana
 
-import "bytes"
+import (
+	"bytes"
+	"unicode/utf8"
+)
 
 // An application sends the same few calls over and over, byte for byte, but for their arguments.
 // A shape is such a call, decoded once, with a hole for each argument and for the baton. Decoding
@@ -9,6 +12,7 @@ type shape struct {
 	decoded Pipeline // its values are those of the last body that fitted
 	holes   []hole   // in the order of the text
 	tail    []byte   // the text after the last hole
+	memo    any
 }
 
 type hole struct {
@@ -43,7 +47,7 @@ func (p *Pipeline) decodeKnown(body []byte) bool {
 			continue
 		}
 		if p.reset(body); p.fill(s, middle) {
-			p.Baton, p.Requests = s.decoded.baton.Bytes, s.decoded.Requests
+			p.Baton, p.Requests, p.Memo = s.decoded.baton.Bytes, s.decoded.Requests, &s.memo
 			p.shapes.promote(i, s)
 			return true
 		}
@@ -55,50 +59,57 @@ func (p *Pipeline) decodeKnown(body []byte) bool {
 }
 
 // fill reads the values of a body, less its tail, into the holes of s, and reports whether the
-// body has that shape.
+// body has that shape. If so it is UTF-8, as the text between the holes was.
 func (p *Pipeline) fill(s *shape, body []byte) bool {
 	for _, h := range s.holes {
 		rest, ok := bytes.CutPrefix(body, h.before)
 		if !ok {
 			return false
 		}
-		token := plainToken(rest)
-		if token == nil {
+		size := readPlain(h.value, rest)
+		if size == 0 {
 			p.s.reset(rest)
-			token = p.s.raw()
+			token := p.s.raw()
+			if *h.value = p.scalar(h.value.Type, token); p.s.err != nil || !utf8.Valid(token) {
+				return false
+			}
+			size = offset(rest, token) + len(token)
 		}
-		if *h.value = p.scalar(h.value.Type, token); p.s.err != nil {
-			return false
-		}
-		body = rest[offset(rest, token)+len(token):]
+		body = rest[size:]
 	}
 	return len(body) == 0
 }
 
-// plainToken returns the string without escapes, or the integer that ends an object, with which text
-// begins. For anything else it returns nil.
-func plainToken(text []byte) []byte {
-	if len(text) < 2 {
-		return nil
-	}
-	if text[0] == '"' {
-		if end := 1 + plainPrefix(text[1:]); end < len(text) && text[end] == '"' {
-			return text[:end+1]
+// readPlain reads the commonest tokens into a value that has its type: ASCII without escapes, and whole numbers, which
+// for a float must end their object. It returns the token's size, or zero for any other.
+func readPlain(v *Value, text []byte) int {
+	if v.Type == Float {
+		n, size := wholeNumber(text)
+		if size == 0 || size < len(text) && text[size] != '}' {
+			return 0
 		}
-		return nil
+		v.Float = float64(n)
+		return size
 	}
-	first := 0
-	if text[0] == '-' {
-		first++
+	if len(text) == 0 || text[0] != '"' {
+		return 0
 	}
-	end := first
-	for end < len(text) && text[end]-'0' <= 9 {
-		end++
+	size := 0
+	switch v.Type {
+	case Integer:
+		if v.Int, size = wholeNumber(text[1:]); size == 0 {
+			return 0
+		}
+	case Text:
+		size = plainPrefix(text[1:])
+		v.Bytes = text[1 : 1+size]
+	default:
+		return 0
 	}
-	if end == first || text[first] == '0' || end < len(text) && text[end] != '}' {
-		return nil
+	if 1+size == len(text) || text[1+size] != '"' {
+		return 0
 	}
-	return text[:end]
+	return size + len(`""`)
 }
 
 // learn is told of each valid body that had no known shape, just after p has decoded it.

@@ -69,6 +69,8 @@ func FuzzHolesChangeNothing(f *testing.F) {
 	f.Add(`null`, `7`, `-0.5`, `"AQI="`, `null`)
 	f.Add(`""`, `"7"`, `1,"value":3`, `"\u0041A"`, `"a"}},{"name":"b","value":{"type":"null"`)
 	f.Add(`"b"`, `"1"`, `01`, `"AA"`, `"\ud800"`)
+	f.Add("\"\xff\"", `"1"`, `1`, `"AA"`, `"t"`)
+	f.Add(`"b"`, `"1"`, `1`, `"AA"`, "\"caf\xc3\"")
 	p := knowing(taught)
 	f.Fuzz(func(t *testing.T, baton, integer, float, blob, text string) {
 		sameAsFresh(t, p, fmt.Sprintf(withHoles, baton, integer, float, blob, text))
@@ -100,5 +102,27 @@ func BenchmarkDecode(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestNumbersInHolesAreReadAsAnywhere(t *testing.T) {
+	const body = `{"requests":[{"type":"execute","stmt":{"sql":"x","args":[{"type":"integer","value":%s},{"type":"float","value":%s}]}}]}`
+	p := knowing(fmt.Sprintf(body, `"1"`, `2`))
+	for n := range strings.FieldsSeq(`7 -7 0 -0 07 - +7 7.5 7e2 7x 999999999999999 9007199254740993 -9223372036854775808 9223372036854775808`) {
+		sameAsFresh(t, p, fmt.Sprintf(body, `"`+n+`"`, `2`))
+		sameAsFresh(t, p, fmt.Sprintf(body, n, `2`))
+		sameAsFresh(t, p, fmt.Sprintf(body, `"1"`, n))
+	}
+}
+
+func TestAMemoLastsAsLongAsItsShape(t *testing.T) {
+	p := knowing(taught)
+	sameAsFresh(t, p, taught)
+	*p.Memo = "noted"
+	if sameAsFresh(t, p, stockBatch); p.Memo != nil {
+		t.Error("a call of another shape has a memo")
+	}
+	if sameAsFresh(t, p, strings.Replace(taught, `"t"`, `"other"`, 1)); *p.Memo != "noted" {
+		t.Errorf("the memo is %v", *p.Memo)
 	}
 }

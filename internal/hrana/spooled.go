@@ -13,10 +13,9 @@ import (
 type Spooled struct {
 	ID   string `json:"spooled"`
 	Node string `json:"node"`
-	// Size is that of their lines, in bytes. Release 0.1.0 leaves it out.
+	// Size is that of their lines, in bytes.
 	Size int64 `json:"size"`
 	// Skip is how many bytes of steps that have failed lie between them and the rows of the last step with the same ID.
-	// Steps share a file only from format.Third on.
 	Skip int64 `json:"skip,omitempty"`
 }
 
@@ -39,16 +38,16 @@ func ParseSpooled(line []byte) (s Spooled, ok bool) {
 // HasSpooled reports whether some line of a cursor but the first is one.
 func HasSpooled(lines []byte) bool { return bytes.Contains(lines, []byte("\n"+`{"spooled":`)) }
 
-// ExpandedSize returns that of a cursor with all its rows, if it is known.
-func ExpandedSize(lines []byte) (size int64, known bool) {
+// ExpandedSize returns that of a cursor with all its rows.
+func ExpandedSize(lines []byte) (size int64) {
 	for line := range bytes.Lines(lines) {
 		if s, ok := ParseSpooled(line); !ok {
 			size += int64(len(line))
-		} else if size += s.Size; s.Size == 0 {
-			return 0, false
+		} else {
+			size += s.Size
 		}
 	}
-	return size, true
+	return size
 }
 
 // DropRow takes back a row, given the Len before it.

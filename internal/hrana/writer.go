@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"time"
@@ -159,6 +160,21 @@ func (w *Writer) beginEntry(name string) {
 	w.buf = strconv.AppendInt(append(w.buf, `","step":`...), int64(w.step), 10)
 }
 
+// HasRows reports whether what a Writer has finished, as a pipeline's response or as a cursor, has a row. No string can
+// pass for one, since its quotes are escaped.
+func HasRows(response []byte) bool {
+	if !bytes.HasPrefix(response, []byte(`{"results"`)) {
+		return bytes.Contains(response, []byte("\n"+`{"type":"row"`)) || HasSpooled(response)
+	}
+	const rows = `ws":[` // with a rare letter first, which is quicker to find
+	for found := true; found; {
+		if _, response, found = bytes.Cut(response, []byte(rows)); len(response) > 0 && response[0] != ']' {
+			return true
+		}
+	}
+	return false
+}
+
 // BeginRow starts a row of the current statement.
 func (w *Writer) BeginRow() {
 	// Left to append, which adds a quarter, a large response would be copied four times over.
@@ -210,12 +226,20 @@ type Stats struct {
 }
 
 func (s Stats) append(b []byte) []byte {
-	b = strconv.AppendInt(append(b, `,"rows_read":`...), s.RowsRead, 10)
-	b = strconv.AppendInt(append(b, `,"rows_written":`...), s.RowsWritten, 10)
+	b = appendCount(append(b, `,"rows_read":`...), s.RowsRead)
+	b = appendCount(append(b, `,"rows_written":`...), s.RowsWritten)
 	if b = append(b, `,"query_duration_ms":`...); s.Duration == 0 {
 		return append(b, '0')
 	}
 	return strconv.AppendFloat(b, float64(s.Duration.Microseconds())/1000, 'f', -1, 64)
+}
+
+// appendCount is for a number that mostly has one digit.
+func appendCount(b []byte, n int64) []byte {
+	if uint64(n) <= 9 {
+		return append(b, '0'+byte(n))
+	}
+	return strconv.AppendInt(b, n, 10)
 }
 
 // EndStmt is EndStmtWith for a statement that took nothing.
@@ -230,7 +254,7 @@ func (w *Writer) EndStmtWith(affectedRows, lastInsertRowID int64, stats Stats) {
 	} else {
 		w.put("]")
 	}
-	b := strconv.AppendInt(append(w.buf, `,"affected_row_count":`...), affectedRows, 10)
+	b := appendCount(append(w.buf, `,"affected_row_count":`...), affectedRows)
 	if !w.cursor {
 		b = stats.append(b)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -92,6 +93,20 @@ func (n *Node) Throttle(iops int) (lift func() error, err error) {
 			setting{"io.max", fmt.Sprintf("%s wiops=%v", device, v2)})
 	}
 	return func() error { return set(0, "max") }, set(iops, iops)
+}
+
+// Fill has another program take all but so many bytes of the node's own disk, until free is called.
+func (n *Node) Fill(leave int64) (free func() error, err error) {
+	var st unix.Statfs_t
+	if err := unix.Statfs(n.Dir(), &st); err != nil {
+		return nil, err
+	}
+	ballast, err := os.Create(filepath.Join(n.machine.Dir(), "ballast"))
+	if err != nil {
+		return nil, err
+	}
+	err = unix.Fallocate(int(ballast.Fd()), 0, 0, max(int64(st.Bavail)*st.Bsize-leave, 1))
+	return func() error { return os.Remove(ballast.Name()) }, errors.Join(err, ballast.Close())
 }
 
 // inMemory reports whether a directory is on tmpfs.

@@ -16,6 +16,7 @@ func availableMemory() (int64, error)              { return 0, errNotLinux }
 func inMemory(string) bool                         { return false }
 func Pin(int, []int) error                         { return errNotLinux }
 func (n *Node) Throttle(int) (func() error, error) { return nil, errNotLinux }
+func (n *Node) Fill(int64) (func() error, error)   { return nil, errNotLinux }
 func (n *Node) Cut(...*Node) (func() error, error) { return nil, errNotLinux }
 
 func spawn(cmd *exec.Cmd, cpus []int) error {

@@ -150,7 +150,9 @@ func (n *Node) Start() error {
 	}
 	n.process = p
 	go func() {
-		if p.err = p.cmd.Wait(); p.err != nil || !p.doomed.Load() {
+		if p.err = p.cmd.Wait(); p.err == nil && !p.doomed.Load() {
+			p.err = fmt.Errorf("%s has stopped, with exit code 0", n.Name)
+		} else if p.err != nil {
 			p.err = fmt.Errorf("%s ended (%v); %s says:\n%s",
 				n.Name, p.cmd.ProcessState, n.Log(), n.lastWords())
 		}
@@ -275,6 +277,9 @@ func (n *Node) LosePower() error {
 	return err
 }
 
+// Forget empties the page cache of a node that has lost its power, which Boot would do otherwise.
+func (n *Node) Forget() error { return n.machine.disk.Forget() }
+
 // Boot starts a node that lost its power, with an empty page cache.
 func (n *Node) Boot() error {
 	if err := n.machine.disk.PowerOn(); err != nil {
@@ -287,6 +292,30 @@ func (n *Node) Boot() error {
 func (n *Node) Pause() (resume func() error, err error) {
 	p := n.process.cmd.Process
 	return func() error { return p.Signal(syscall.SIGCONT) }, p.Signal(syscall.SIGSTOP)
+}
+
+// Starve has four busy processes compete for each of a pinned node's CPUs, until lift is called.
+func (n *Node) Starve() (lift func() error, err error) {
+	const rivalsEach = 4
+	if n.cpus == nil {
+		return nil, fmt.Errorf("%s has no CPU of its own", n.Name)
+	}
+	var rivals []*exec.Cmd
+	lift = func() (err error) {
+		for _, rival := range rivals {
+			err = errors.Join(err, rival.Process.Kill())
+			_ = rival.Wait() // it reports the signal
+		}
+		return err
+	}
+	for range rivalsEach * len(n.cpus) {
+		rival := exec.Command("sh", "-c", "while :; do :; done")
+		if err := spawn(rival, n.cpus); err != nil {
+			return nil, errors.Join(err, lift())
+		}
+		rivals = append(rivals, rival)
+	}
+	return lift, nil
 }
 
 // DelaySyncs makes each of the node's syncs take 200 ms, until lift is called.

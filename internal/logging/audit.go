@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -22,6 +23,7 @@ const (
 	Refusal Rank = 1 << 20  // of what was not done
 	Routine Rank = 16 << 20 // of what programs do all day
 	Act     Rank = 32 << 20
+	Outcome Rank = math.MaxInt // of an act that has begun, of which there are only so many
 )
 
 const (
@@ -41,9 +43,10 @@ type Audit struct {
 	handler slog.Handler
 	waiting chan struct{} // tells mind of a new waiter
 
-	mu      sync.Mutex
-	path    string // of the file; empty until Keep
-	backlog []byte // whole lines that the reader lacks
+	mu         sync.Mutex
+	path       string      // of the file; empty until Keep
+	syncFailed func(error) // is told if the file cannot be synced
+	backlog    []byte      // whole lines that the reader lacks
 	// These count bytes since the start. The file has those from fileFrom to fileTo.
 	taken, fileFrom, fileTo int64
 	waiters                 []waiter // in the order of their ends
@@ -63,14 +66,15 @@ func NewAudit(q *Queue, newHandler func(io.Writer) slog.Handler) *Audit {
 }
 
 // Keep names the file, and queues the lines that an earlier process has left in it. It must precede Log.
-func (a *Audit) Keep(path string) error {
+// syncFailed is given the error of a sync of that file, unless it is for lack of space.
+func (a *Audit) Keep(path string, syncFailed func(error)) error {
 	left, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.path == "" {
+	if a.syncFailed = syncFailed; a.path == "" {
 		if a.path = path; len(left) > 0 {
 			a.add(append(bytes.TrimRight(left, "\x00\n"), '\n')) // a crash may have cut the last line short
 			a.fileTo = a.end()
@@ -79,18 +83,19 @@ func (a *Audit) Keep(path string) error {
 	return nil
 }
 
-// Log queues a line. It does not block.
-func (a *Audit) Log(rank Rank, message string, attributes ...any) {
+// Log queues a line, and reports whether there was room for it. It does not block.
+func (a *Audit) Log(rank Rank, message string, attributes ...any) bool {
 	a.mu.Lock()
 	full := len(a.backlog) >= int(rank)
 	a.mu.Unlock()
 	if full {
 		dropped.Add(1)
-		return
+		return false
 	}
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
 	record.Add(attributes...)
 	_ = a.handler.Handle(context.Background(), record) // which, unlike a Logger, knows no level
+	return true
 }
 
 // Then calls safe, on any goroutine, once the lines so far would outlive the process: the reader or the file
@@ -214,7 +219,7 @@ func (a *Audit) updateFile(behind bool) {
 	if spent || from == to {
 		from, to = taken, taken
 	}
-	if behind && to < end && appendFile(path, backlog[to-taken:]) == nil {
+	if behind && to < end && a.appendFile(path, backlog[to-taken:]) == nil {
 		to = end
 	}
 	a.mu.Lock()
@@ -239,7 +244,7 @@ func (a *Audit) excuseDisk() (stop func()) {
 }
 
 // appendFile adds all of some lines, or tries to add none. Its sync survives a power cut after their acts.
-func appendFile(path string, lines []byte) error {
+func (a *Audit) appendFile(path string, lines []byte) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -252,5 +257,12 @@ func appendFile(path string, lines []byte) error {
 	if _, err := f.Write(lines); err != nil {
 		return errors.Join(err, f.Truncate(size))
 	}
-	return f.Sync()
+	err = f.Sync()
+	if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); err != nil && !full {
+		a.mu.Lock()
+		syncFailed := a.syncFailed
+		a.mu.Unlock()
+		syncFailed(err)
+	}
+	return err
 }

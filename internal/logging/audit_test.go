@@ -2,6 +2,7 @@ package logging
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -18,7 +19,7 @@ func stalledAudit(t *testing.T, path string) (*Audit, *Queue, *bufio.Scanner) {
 	a := NewAudit(q, func(w io.Writer) slog.Handler {
 		return slog.NewTextHandler(w, &slog.HandlerOptions{Level: slog.LevelError})
 	})
-	if err := a.Keep(path); err != nil {
+	if err := a.Keep(path, func(error) {}); err != nil {
 		t.Fatal(err)
 	}
 	limit := time.AfterFunc(time.Minute, func() { writer.Close() })
@@ -68,5 +69,24 @@ func TestLinesThatNothingReadOutliveTheProcess(t *testing.T) {
 		} else if time.Now().After(deadline) {
 			t.Fatal("the file stays after its lines were read")
 		}
+	}
+}
+
+func TestAFailedSyncOfTheFileIsReported(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "audit")
+	if err := os.Symlink(os.DevNull, path); err != nil { // which takes a write, and no sync
+		t.Fatal(err)
+	}
+	a, _, _ := stalledAudit(t, path)
+	failed, report := context.WithCancelCause(context.Background())
+	if err := a.Keep(path, report); err != nil {
+		t.Fatal(err)
+	}
+	a.Log(Act, "erased")
+	select {
+	case <-failed.Done():
+	case <-time.After(30 * time.Second):
+		t.Fatal("nobody was told")
 	}
 }

@@ -29,6 +29,12 @@ func CPUs() float64 {
 	return cpus
 }
 
+// ManyCPUs reports whether there are so many that the goroutine of the rounds is what a node runs short of. It then
+// pays to leave work to other goroutines: see journal/decisions/many-cpus.md.
+func ManyCPUs() bool { return manyCPUs }
+
+var manyCPUs = CPUs() > 2
+
 // Memory returns how many bytes the process may use, page cache included.
 func Memory() int64 {
 	_, memory := limits()

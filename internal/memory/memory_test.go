@@ -61,3 +61,43 @@ func TestMonthEndKeepsItsPendingChanges(t *testing.T) {
 		t.Errorf("it has only %d MiB for them", soft/mib)
 	}
 }
+
+func TestKeptPagesGetWhatIsLeftAndGiveWayToLoans(t *testing.T) {
+	a := NewAccount(node)
+	a.SetPending(800 * mib)
+	a.SetHeap(600*mib, 850*mib)
+	room, cache := a.Share(900 * mib)
+	if room != 1110*mib || cache != 722*mib {
+		t.Errorf("pages may take %d MiB, and the page cache has %d", room/mib, cache/mib)
+	}
+	lent := greedy(a)
+	if less, _ := a.Share(900 * mib); lent < 256*mib || less != room-lent {
+		t.Errorf("after a loan of %d MiB, pages may take %d", lent/mib, less/mib)
+	}
+}
+
+func TestTheArenaGivesBackOnlyWhatTheNodeCannotSpare(t *testing.T) {
+	a := NewAccount(96 * mib)
+	var frames [][]byte
+	for range 20 * mib / 4096 {
+		frames = append(frames, a.Arena().Alloc(4096))
+	}
+	for i, frame := range frames {
+		if i%64 > 0 {
+			a.Arena().Free(frame)
+		}
+	}
+	if a.Share(0); len(a.Crowded()) > 0 {
+		t.Error("a node with room is crowded")
+	}
+	if a.Arena().Checks() {
+		return // which has nothing to spare
+	}
+	a.Book(70 * mib)
+	if a.Share(0); len(a.Crowded()) == 0 {
+		t.Fatal("a loan has not crowded it")
+	}
+	if a.Uncrowd(); a.Arena().Spare() > 11*mib || a.Arena().Spare() < 8*mib {
+		t.Errorf("%d MiB are spare", a.Arena().Spare()/mib)
+	}
+}

@@ -14,7 +14,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -57,6 +56,9 @@ var otherLedgers = []string{
 
 // leftAlone starts the refusal of a database that may have had migrations, and has no ledger.
 const leftAlone = "left alone, since another tool"
+
+// adoptionAdvice ends it.
+const adoptionAdvice = "; say how far with 'flotilla migrate --applied-through MIGRATION', or none"
 
 // LeftAlone reports whether the database has run nothing, and waits to be adopted.
 func (f Failure) LeftAlone() bool { return strings.HasPrefix(f.Message, leftAlone) }
@@ -137,12 +139,6 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, err err
 	if err != nil {
 		return false, err
 	}
-	defer func() {
-		if err == nil && db.Schema.PastUnknown() && !m.cluster.Allows(format.Third) { // see checkAllCanWait
-			db.Schema.Migrated = 0
-			m.cluster.Directory().NoteSchemas(ctx, []directory.Entry{db})
-		}
-	}()
 	ledger, err := m.ledger(ctx, db)
 	lacking := slices.DeleteFunc(slices.Clone(a.Applied), func(m Mark) bool { return ledger[m.Name] != "" })
 	if err != nil || ledger != nil && len(lacking) == 0 {
@@ -168,21 +164,6 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, err err
 	return err == nil, err
 }
 
-// checkAllCanWait refuses while a node of 0.1.0 could run the job, which would not leave an import alone.
-func (m *Migrator) checkAllCanWait(ctx context.Context) error {
-	if m.cluster.Allows(format.Third) {
-		return nil
-	}
-	census, err := m.cluster.Directory().Census(ctx, nil)
-	for class := range census {
-		if class.Migrated == directory.PastUnknown {
-			return fmt.Errorf("%w: another tool may have migrated some databases before their import; say how far with "+
-				"--applied-through MIGRATION, or none", cluster.ErrRefused)
-		}
-	}
-	return err
-}
-
 func (m *Migrator) firstColumn(ctx context.Context, db directory.Entry, sql string) (texts []string, _ error) {
 	results, err := m.exec(ctx, db, hrana.SQL(sql))
 	if err != nil {
@@ -194,15 +175,22 @@ func (m *Migrator) firstColumn(ctx context.Context, db directory.Entry, sql stri
 	return texts, nil
 }
 
-func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry) error {
-	return checkUnclaimed(db.Schema.PastUnknown(), func(sql string) ([]string, error) {
+// checkUnclaimed refuses nothing if the database has got a ledger meanwhile, and returns that. The tables that it has
+// found may then be the work of another visit.
+func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry, h history) (map[string]string, error) {
+	err := h.checkUnclaimed(db.Schema.PastUnknown(), func(sql string) ([]string, error) {
 		return m.firstColumn(ctx, db, sql)
 	})
+	if _, refused := err.(refusal); refused {
+		if ledger, err := m.ledger(ctx, db); ledger != nil || err != nil {
+			return ledger, err
+		}
+	}
+	return nil, err
 }
 
-// checkUnclaimed refuses for a database without a ledger, if another tool has or may have migrated it.
-func checkUnclaimed(imported bool, firstColumn func(sql string) ([]string, error)) error {
-	const advice = "; say how far with 'flotilla migrate --applied-through MIGRATION', or none"
+// checkUnclaimed refuses h for a database without a ledger, if something else has or may have migrated it.
+func (h history) checkUnclaimed(imported bool, firstColumn func(sql string) ([]string, error)) error {
 	tables, err := firstColumn(listTables)
 	for _, table := range tables {
 		name := strings.ToLower(table)
@@ -212,25 +200,26 @@ func checkUnclaimed(imported bool, firstColumn func(sql string) ([]string, error
 		if rows, err := firstColumn("SELECT '' FROM " + name + " LIMIT 1"); err != nil {
 			return err
 		} else if len(rows) > 0 {
-			return refusal(fmt.Sprintf("%s has migrated it (see its table %s)%s", leftAlone, name, advice))
+			return refusal(fmt.Sprintf("%s has migrated it (see its table %s)%s", leftAlone, name, adoptionAdvice))
 		}
 	}
-	if err == nil && !imported && len(tables) > 0 {
-		var marks []string
-		marks, err = firstColumn("SELECT name FROM sqlite_schema WHERE name = '" + doubtTable + "'")
-		imported = len(marks) > 0
+	if err != nil || len(tables) == 0 {
+		return err
 	}
-	if imported && len(tables) > 0 {
-		return refusal(leftAlone + " may have migrated it before its import" + advice)
+	marks, err := firstColumn("SELECT name FROM sqlite_schema WHERE name = '" + doubtTable + "'")
+	if err != nil {
+		return err
+	} else if imported || len(marks) > 0 {
+		return refusal(leftAlone + " may have migrated it before its import" + adoptionAdvice)
 	}
-	return err
+	return h.checkOwnTables(tables, firstColumn)
 }
 
 // supposedLedger returns the ledger that a database without one has once it is adopted, if it is.
-func (m *Migrator) supposedLedger(ctx context.Context, db directory.Entry, applied []Mark) (
+func (m *Migrator) supposedLedger(ctx context.Context, db directory.Entry, h history, applied []Mark) (
 	map[string]string, error) {
 	if applied == nil {
-		return nil, m.checkUnclaimed(ctx, db)
+		return m.checkUnclaimed(ctx, db, h)
 	}
 	tables, err := m.firstColumn(ctx, db, listTables)
 	if len(tables) == 0 {

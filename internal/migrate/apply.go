@@ -6,14 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -193,11 +191,13 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 		if err == nil && ledger[next.name] == "" {
 			var c *catalog
 			if c, err = m.permit(ctx, db.Name, next, m.shared.get); err == nil {
-				err = c.checkDue(next.script, ledger, func(sql string) ([]string, error) { return m.firstColumn(ctx, db, sql) })
+				err = c.checkDue(next.script, ledger)
 			}
-		}
-		if err == nil && ledger == nil && i == 0 {
-			err = m.checkUnclaimed(ctx, db)
+			if err == nil && ledger == nil && i == 0 {
+				if ledger, err = m.checkUnclaimed(ctx, db, c.history); ledger != nil {
+					return m.visit(ctx, db, h)
+				}
+			}
 		}
 		if err == nil {
 			err = m.apply(ctx, db, next.script, ledger, func() error {
@@ -251,9 +251,7 @@ func (m *Migrator) Applied(ctx context.Context, database string) ([]string, erro
 	if err != nil {
 		return nil, systemsql.Harmless(err)
 	}
-	names := append([]string{}, slices.Sorted(maps.Keys(ledger))...)
-	slices.SortStableFunc(names, Compare)
-	return names, nil
+	return sortedNames(ledger), nil
 }
 
 // A Rehearsal asks what migrations would do to one database.
@@ -262,6 +260,8 @@ type Rehearsal struct {
 	Migrations []Migration `json:"migrations"`
 	// Applied, unless it is nil, is taken for that of an Adoption that comes first.
 	Applied []Mark `json:"applied,omitzero"`
+	// CheckOnly asks only whether the database's past lets them start. It runs none.
+	CheckOnly bool `json:"check_only,omitempty"`
 }
 
 // Outcome answers a Rehearsal.
@@ -280,18 +280,19 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 	if err != nil {
 		return outcome, err
 	}
+	c, err := m.recentFor(ctx, r.Database)
+	if err != nil {
+		return outcome, err
+	}
+	whole := c.with(r.Migrations)
 	ledger, err := m.ledger(ctx, db)
 	if err == nil && ledger == nil {
-		ledger, err = m.supposedLedger(ctx, db, r.Applied)
-	}
-	c, unread := m.recentFor(ctx, r.Database)
-	if unread != nil {
-		return outcome, unread
+		ledger, err = m.supposedLedger(ctx, db, whole.history, r.Applied)
 	}
 	var pending []script
 	for _, migration := range r.Migrations {
 		if had := ledger[migration.Name]; had == "" {
-			s, err := c.meaning(migration, m.cluster.Allows(format.Third))
+			s, err := c.meaning(migration)
 			if err != nil {
 				return outcome, err
 			}
@@ -300,11 +301,10 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 			err = errOtherSQL
 		}
 	}
-	c = c.with(r.Migrations)
 	for i := 0; err == nil && i < len(pending); i++ {
-		err = c.checkDue(pending[i], ledger, func(sql string) ([]string, error) { return m.firstColumn(ctx, db, sql) })
+		err = whole.checkDue(pending[i], ledger)
 	}
-	if err == nil && len(pending) > 0 {
+	if err == nil && len(pending) > 0 && !r.CheckOnly {
 		steps, covered := transaction(pending...)
 		outcome.Untried = outcome.Pending[covered:]
 		_, err = m.exec(ctx, db, append(steps, hrana.SQL(checkDeferred), hrana.SQL("ROLLBACK"))...)
@@ -324,10 +324,10 @@ func (m *Migrator) recentFor(ctx context.Context, database string) (*catalog, er
 }
 
 // meaning returns the script that the cluster has for a file, or would make of it now.
-func (c *catalog) meaning(file Migration, upgraded bool) (script, error) {
+func (c *catalog) meaning(file Migration) (script, error) {
 	if i := c.index(file.Name); i >= 0 && c.history[i].is(file.checksum()) {
 		return c.history[i].script, c.history[i].check()
 	}
-	text, err := file.accept(upgraded)
-	return stored(file.Name, text), err
+	s := file.read(parse)
+	return s, s.check()
 }

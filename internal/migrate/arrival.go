@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -39,27 +40,48 @@ func persist(ctx context.Context, step func() error) error {
 // is that of the file's state, to which they can then be undone. After an error the file is of no use.
 func (m *Migrator) Prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer,
 	bookmark string) error {
+	_, err := m.prepare(ctx, name, open, room, bookmark)
+	return err
+}
+
+// PrepareEmpty is Prepare for a new database's file. If that then has all that are due, it also returns the last of them, and a
+// function that reports whether they are still all. The database then needs no CatchUp, which would have to open it.
+func (m *Migrator) PrepareEmpty(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer) (
+	last int64, stillAll func(context.Context) bool, _ error) {
+	level, err := m.prepare(ctx, name, open, room, "")
+	if len(level) == 0 {
+		return 0, nil, err
+	}
+	return level.lastID(), func(ctx context.Context) bool {
+		due, _, err := m.dueNow(ctx, name)
+		return err == nil && due.fingerprint() == level.fingerprint()
+	}, nil
+}
+
+// prepare returns the migrations that were due, if it has given the file the last of them.
+func (m *Migrator) prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer,
+	bookmark string) (level history, _ error) {
 	due := m.dueTo(ctx, name)
 	if h, _, err := due(); len(h) == 0 {
-		return systemsql.Harmless(err)
+		return nil, systemsql.Harmless(err)
 	}
 	f, err := open()
 	if err != nil {
-		return systemsql.Harmless(err)
+		return nil, systemsql.Harmless(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, visitPatience)
 	defer cancel()
-	_, failure, err := applyAll(ctx, f, room, due, bookmark)
+	done, failure, err := applyAll(ctx, f, room, due, bookmark)
 	// CatchUp meets a refusal again, and has it listed. A shortage here may be none there.
 	e, bySQLite := failure.(*sqlite.Error)
 	if _, refused := failure.(refusal); refused || bySQLite && e.Code != sqlite.CodeNoMemory && e.Code != sqlite.CodeFull {
 		failure = nil
 	}
 	if err = cmp.Or(err, failure); err != nil {
-		return fmt.Errorf("%w: giving %q its migrations: %v. To do without them for now, run 'flotilla migrate --hold %[2]s' first",
+		return nil, fmt.Errorf("%w: giving %q its migrations: %v. To do without them for now, run 'flotilla migrate --hold %[2]s' first",
 			cluster.ErrNotApplied, name, err)
 	}
-	return nil
+	return done.level, nil
 }
 
 // A dueFunc says which migrations may start now in a file, and by which catalog.
@@ -106,39 +128,51 @@ func (m *Migrator) noneKnown() bool {
 	return m.cluster.Announced() == 0 && (last == nil || len(last.catalog.released()) == 0)
 }
 
-// applyAll returns how many of the migrations that are due it has given a file, and why not the next.
+// applied is what a file has been given.
+type applied struct {
+	count int
+	level history // those that were due, if the last of them was the last to be given
+}
+
+// applyAll gives a file the migrations that are due, and returns why not the next.
 func applyAll(ctx context.Context, f *disk.Temp, room io.Writer, due dueFunc, bookmark string) (
-	ran int, why, err error) {
+	done applied, why, err error) {
 	for more := true; more && err == nil; {
 		var h history
 		var c *catalog
-		if h, c, err = due(); len(h) == 0 {
+		if h, c, err = due(); len(h) == 0 || h.fingerprint() == done.level.fingerprint() {
 			break
 		}
+		done.level = nil
 		err = database.ReworkImport(ctx, f, room, func(file *sqlite.Conn) {
-			if more, why = applyNext(file, c, h, bookmark); more {
-				ran++
+			var has int
+			has, why = applyNext(file, c, h, bookmark)
+			if more = has > 0; more {
+				done.count++
+			}
+			if has == len(h) {
+				done.level = h
 			}
 		})
 	}
-	return ran, why, err
+	return done, why, err
 }
 
-// applyNext reports whether it has given a file the first migration of h that it lacked.
-func applyNext(file *sqlite.Conn, c *catalog, h history, bookmark string) (bool, error) {
+// applyNext gives a file the first migration of h that it lacks, and returns how many it then has. If it gives none, that is zero.
+func applyNext(file *sqlite.Conn, c *catalog, h history, bookmark string) (has int, _ error) {
 	firstColumn := func(sql string) (column []string, err error) {
 		err = file.Query(sql, nil, func(row *sqlite.Stmt) { column = append(column, row.Text(0)) })
 		return column, err
 	}
 	ledger, err := ledgerOf(file)
 	if err == nil && ledger == nil {
-		err = checkUnclaimed(false, firstColumn)
+		err = c.checkUnclaimed(false, firstColumn)
 	}
 	i := slices.IndexFunc(h, func(r record) bool { return !r.is(ledger[r.name]) })
 	if err != nil || i < 0 || ledger[h[i].name] != "" || h[i].invalid != nil {
-		return false, err
-	} else if err := c.checkDue(h[i].script, ledger, firstColumn); err != nil {
-		return false, err
+		return 0, err
+	} else if err := c.checkDue(h[i].script, ledger); err != nil {
+		return 0, err
 	}
 	steps, _ := transaction(h[i].script)
 	if h[i].vacuums {
@@ -147,28 +181,45 @@ func applyNext(file *sqlite.Conn, c *catalog, h history, bookmark string) (bool,
 	if bookmark != "" {
 		steps = append(steps, hrana.SQL(createBookmarks), hrana.SQL(writeBookmark, h[i].name, bookmark))
 	}
-	err = run(file, append(steps, hrana.SQL("COMMIT")))
-	return err == nil, err
+	if err := run(file, append(steps, hrana.SQL("COMMIT"))); err != nil {
+		return 0, err
+	}
+	return i + 1, nil
 }
 
-// CatchUp returns nil once a database that was just made has every released migration, has refused one, or is held.
+// ErrFailed reports a database that was created, and has refused one of its migrations.
+var ErrFailed = errors.New("failed migration")
+
+// CatchUp returns nil once a database that was just made has every released migration, or is held.
 func (m *Migrator) CatchUp(ctx context.Context, database string) error {
-	if err := m.bringLevel(context.WithValue(ctx, arriving{}, true), database); err != nil {
+	refused, err := m.bringLevel(context.WithValue(ctx, arriving{}, true), database)
+	if err != nil {
 		return fmt.Errorf("%w: %q exists, but may lack a migration until 'flotilla migrate' exits 0: %v",
 			cluster.ErrUnknown, database, err)
+	} else if refused == nil {
+		return nil
 	}
-	return nil
+	why := strings.TrimSuffix(shownRefusal(ctx, refused.Message), ".")
+	if !refused.LeftAlone() { // which has its own advice
+		why += ". Mend it and run 'flotilla migrate --retry', or delete it"
+	}
+	return fmt.Errorf("%q exists, but has %w %s, and lacks that and all later ones: %s", database, ErrFailed, refused.Migration, why)
 }
 
-// bringLevel is CatchUp for any database.
-func (m *Migrator) bringLevel(ctx context.Context, database string) error {
-	return persist(ctx, func() error {
-		c, err := m.readingForNew(ctx, database)
-		if err != nil {
-			return err
-		}
-		chosen, err := m.choice(ctx, c.history)
-		due := chosen.dueTo(database, c.history)
+// dueNow returns the migrations that a database is to have, unless it is held, by a reading that begins now.
+func (m *Migrator) dueNow(ctx context.Context, database string) (history, *catalog, error) {
+	c, err := m.readingForNew(ctx, database)
+	if err != nil {
+		return nil, nil, err
+	}
+	chosen, err := m.choice(ctx, c.history)
+	return chosen.dueTo(database, c.history), c, err
+}
+
+// bringLevel gives any database the migrations that are due, and returns its refusal of one, if there is any.
+func (m *Migrator) bringLevel(ctx context.Context, database string) (refused *Failure, err error) {
+	err = persist(ctx, func() error {
+		due, c, err := m.dueNow(ctx, database)
 		if err != nil || len(due) == 0 {
 			return err
 		}
@@ -178,11 +229,16 @@ func (m *Migrator) bringLevel(ctx context.Context, database string) error {
 		defer m.catchUps.Release(1)
 		entry, err := within(ctx, func(ctx context.Context) (directory.Entry, error) { return m.find(ctx, database) })
 		if err == nil {
-			err = m.visitAll(ctx, due, []directory.Entry{entry})
+			visited := []directory.Entry{entry}
+			err = m.visitAll(ctx, due, visited)
+			if i := due.indexOfID(visited[0].Schema.Refused); i >= 0 {
+				refused = &Failure{database, due[i].name, visited[0].Schema.Refusal}
+			}
 		}
 		if errors.Is(err, cluster.ErrNotFound) || err == errStopped && c.holds(database) {
 			return nil
 		}
 		return err
 	})
+	return refused, err
 }

@@ -35,7 +35,12 @@ func (m *Migrator) accept(ctx context.Context, file Migration) (text string, _ e
 			return file.SQL, err
 		}
 	}
-	return file.accept(m.cluster.Allows(format.Third))
+	s := file.read(parse)
+	if s.invalid == nil && s.needsFourth && !m.cluster.Allows(format.Fourth) {
+		return "", fmt.Errorf("%w migration %q: a node of the earlier build would refuse it, for its BEGIN, a TEMP table, a comment "+
+			"or having no statement. It can run as it is after 'flotilla cluster upgrade'", cluster.ErrInvalid, file.Name)
+	}
+	return rulesMark + file.SQL, s.check()
 }
 
 func (m *Migrator) hadEarlier(ctx context.Context, file Migration) (bool, error) {
@@ -87,5 +92,6 @@ func runOnEmpty(ctx context.Context, files []Migration, rules func(*script, Migr
 		return 0, nil, err
 	}
 	defer func() { err = cmp.Or(err, f.Close()) }()
-	return applyAll(ctx, f, io.Discard, func() (history, *catalog, error) { return h, &catalog{history: h}, nil }, "")
+	done, why, err := applyAll(ctx, f, io.Discard, func() (history, *catalog, error) { return h, &catalog{history: h}, nil }, "")
+	return done.count, why, err
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -63,6 +65,33 @@ func TestOnlyABookmarkShowsThatTheLastReleaseRanAMigration(t *testing.T) {
 		must(f.exec(ctx, db, step))
 		if doubted := must(f.mayBeFromElsewhere(ctx, "acme", 0)); doubted != (i < 2) {
 			t.Errorf("after %s, doubted is %v", step.SQL, doubted)
+		}
+	}
+}
+
+// An undelete reserves the name, and on full disks gets no further.
+func TestACreationThatFailsLeavesThePastOfADeletedDatabaseAsItWas(t *testing.T) {
+	for _, imported := range []bool{false, true} {
+		f, ctx := startFleet(t), t.Context()
+		f.top.ClusterVersion = format.Fourth
+		f.create("acme", table)
+		deleted := must(f.find(ctx, "acme")).Group
+		if imported {
+			must(0, f.names.NotePastUnknownOf(ctx, "acme", deleted))
+		}
+		must(f.names.Free(ctx, "acme", deleted, nil, 0, "mark"))
+		for attempt := uint64(1); attempt < 4; attempt++ {
+			must(f.names.Reserve(ctx, "acme", attempt, "n"))
+			must(f.names.Abandon(ctx, "acme", attempt))
+			if doubted := must(f.mayBeFromElsewhere(ctx, "acme", deleted)); doubted != imported {
+				t.Errorf("imported: %v, but after %d attempts doubted: %v", imported, attempt, doubted)
+			}
+		}
+		if !must(f.mayBeFromElsewhere(ctx, "acme", deleted+1)) {
+			t.Error("another database of that name is vouched for")
+		}
+		if f.create("acme", table); must(f.find(ctx, "acme")).Schema != (directory.Schema{}) {
+			t.Errorf("the name's next database begins with %+v", must(f.find(ctx, "acme")).Schema)
 		}
 	}
 }

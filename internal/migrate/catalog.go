@@ -53,12 +53,13 @@ const (
 
 // A catalog is all that the root database says about migrations.
 type catalog struct {
-	history                 // less the withdrawn
-	withdrawn []string      // names of migrations; from the root, oldest first
-	held      []string      // names of databases, sorted
-	tried     map[int64]int // for each migration of the history, the rows in trials that count
-	version   int64         // rises with each change; zero if no shard has a copy
-	complete  bool          // it is a copy that lacks no released migration
+	history                       // less the withdrawn
+	withdrawn    []string         // names of migrations, oldest first
+	withdrawnIDs map[string]int64 // by those names
+	held         []string         // names of databases, sorted
+	tried        map[int64]int    // for each migration of the history, the rows in trials that count
+	version      int64            // rises with each change; zero if no shard has a copy
+	complete     bool             // it is a copy that lacks no released migration
 }
 
 func (c *catalog) empty() bool { return len(c.history)+len(c.withdrawn)+len(c.held) == 0 }
@@ -110,7 +111,7 @@ func (cs *catalogStore) read(ctx context.Context) (*catalog, error) {
 				WHERE migration = id AND (stage != 'released' OR database = ''))
 			FROM migrations ORDER BY id`),
 		hrana.SQL(listHolds), hrana.SQL(readVersion))
-	c := &catalog{withdrawn: []string{}, held: []string{}, tried: map[int64]int{}}
+	c := &catalog{withdrawn: []string{}, withdrawnIDs: map[string]int64{}, held: []string{}, tried: map[int64]int{}}
 	if lacksTable(err) {
 		return c, nil
 	} else if err != nil {
@@ -121,7 +122,7 @@ func (cs *catalogStore) read(ctx context.Context) (*catalog, error) {
 	for _, row := range results[0].Rows {
 		r, name := record{id: row[0].Int, stage: stage(row[1].Text())}, row[2].Text()
 		if r.stage == withdrawn {
-			c.withdrawn = append(c.withdrawn, name)
+			c.withdrawn, c.withdrawnIDs[name] = append(c.withdrawn, name), r.id
 			continue
 		}
 		if s, ok := cs.scripts.Load(r.id); ok {
@@ -225,9 +226,6 @@ func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) err
 	if err != nil {
 		return err
 	}
-	if err := m.checkAllCanWait(ctx); err != nil {
-		return err
-	}
 	if next := len(c.released()); next < len(c.history) && m.settle(ctx, c, c.history[next]) {
 		return m.Submit(ctx, s, only...)
 	}
@@ -315,9 +313,14 @@ func (m *Migrator) Withdraw(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: migration %q has just been replaced", cluster.ErrNotApplied, name)
 	}
 	m.log.Warn("withdrew a migration", "migration", name)
+	return m.spreadWithdrawal(ctx, name)
+}
+
+// spreadWithdrawal returns nil once no node goes by the catalog as it was before.
+func (m *Migrator) spreadWithdrawal(ctx context.Context, name string) error {
 	if err := m.store.updateCopies(ctx, ""); err != nil {
 		return fmt.Errorf("%w: migration %q is withdrawn, but may still run in a cell that is cut "+
-			"off from the root; withdraw it again: %v", cluster.ErrUnknown, name, err)
+			"off from the root; repeat the request: %v", cluster.ErrUnknown, name, err)
 	}
 	outlastReadings()
 	return nil

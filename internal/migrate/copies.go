@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -250,7 +251,10 @@ func (cs *catalogStore) readCopy(ctx context.Context, shard transact) (*catalog,
 		return nil, err
 	}
 	c := &catalog{held: document.Held, complete: document.Complete}
-	c.withdrawn = slices.Sorted(maps.Keys(document.Restrictions.Withdrawn))
+	c.withdrawnIDs = document.Restrictions.Withdrawn
+	c.withdrawn = slices.SortedFunc(maps.Keys(c.withdrawnIDs), func(a, b string) int {
+		return cmp.Compare(c.withdrawnIDs[a], c.withdrawnIDs[b])
+	})
 	for i, id := range document.Released {
 		s, ok := cs.scripts.Load(id)
 		if !ok {

@@ -68,6 +68,7 @@ func (s section) lineAt(offset int) int {
 type upward struct {
 	sections []section
 	byTool   bool // the file has a tool's markers
+	hasDown  bool // among them is that of an undo half
 }
 
 func markerOf(line string) (marker, error) {
@@ -145,6 +146,7 @@ func (r *lineReader) read(line string, number int) error {
 		}
 		r.text.Reset()
 		r.firstLine, r.starts = number+1, nil
+		r.hasDown = r.hasDown || m == downMarker
 		r.half, r.outermost = m, outsideOne.MatchString(line)
 		r.dropsReturns = !dbmateMarker.MatchString(strings.TrimSpace(line))
 	case endMarker:

@@ -142,22 +142,24 @@ func testRebuilds(t *testing.T, old bool) {
 		"-- +goose Up\nDELETE FROM b": false,
 		strings.Replace(b, "FROM b", "FROM b WHERE 0", 1): false,
 	} {
-		f := startFleet(t)
-		if f.old = old; !old && (sql == on+b+"DELETE FROM none" || sql == "-- +goose Up\n"+empties+refills ||
-			strings.HasPrefix(sql, drizzleCustom)) {
-			applied = !applied // it may now have both settings, and must now ask to skip an action
-		}
-		f.create("acme", "CREATE TABLE none (n)")
-		f.script("acme", `CREATE TABLE a (id INTEGER PRIMARY KEY); CREATE TABLE b (id INTEGER PRIMARY KEY);
+		t.Run("", func(t *testing.T) { // so that each node gives back the room of its log before the next starts
+			f := startFleet(t)
+			if f.old = old; !old && (sql == on+b+"DELETE FROM none" || sql == "-- +goose Up\n"+empties+refills ||
+				strings.HasPrefix(sql, drizzleCustom)) {
+				applied = !applied // it may now have both settings, and must now ask to skip an action
+			}
+			f.create("acme", "CREATE TABLE none (n)")
+			f.script("acme", `CREATE TABLE a (id INTEGER PRIMARY KEY); CREATE TABLE b (id INTEGER PRIMARY KEY);
 			CREATE TABLE child (a REFERENCES a ON DELETE CASCADE, b REFERENCES b ON DELETE SET NULL);
 			INSERT INTO a VALUES (1); INSERT INTO b VALUES (2); INSERT INTO child VALUES (1, 2)`)
-		must(0, f.submit("1", sql))
-		if s := f.work(); (s.Done == 1) != applied {
-			t.Errorf("%q: %+v", sql, s)
-		}
-		if got := f.query("acme", "SELECT a || b FROM child"); got != "12" {
-			t.Errorf("%q leaves %q", sql, got)
-		}
+			must(0, f.submit("1", sql))
+			if s := f.work(); (s.Done == 1) != applied {
+				t.Errorf("%q: %+v", sql, s)
+			}
+			if got := f.query("acme", "SELECT a || b FROM child"); got != "12" {
+				t.Errorf("%q leaves %q", sql, got)
+			}
+		})
 	}
 }
 
@@ -219,6 +221,16 @@ func TestDirectoriesOfOtherTools(t *testing.T) {
 		"V1__a.sql V1.10__c.sql V1_2__b.sql U1__a.sql V2.sql":               "V1__a V1_2__b V1.10__c V2",
 		"1_scale_down.sql 1_scale_down_test.go embed.go":                    "1_scale_down",
 
+		"V1__a.sql U2__b.sql V3__c.sql": "U2__b.sql undoes a migration that is not there",
+		"V1__a.sql U2.sql":              "call it V2.sql",
+		"V1__a.sql U2__b.rs":            "U2__b.rs undoes",
+		"V1_2__a.sql U01.2__b.sql U1_2__a.sql.conf U3__notes.md": "V1_2__a",
+		"1_a.sql seed.sql.txt":                       "seed.sql.txt would be left out",
+		"1_a.sql v2__b.ddl":                          "v2__b.ddl would be left out",
+		"1_a.sql query.sql.go user.sql.ts":           "1_a",
+		"1_a.sql .1_a.sql.swp":                       "1_a",
+		"1_a.sql=· 2_b.sql=--·later":                 "1_a 2_b",
+		"1_a.sql 2_b.sql=·":                          "2_b is empty",
 		"1_a.sql 2_b.DOWN.sql":                       "undoes a migration",
 		"V1__a.sql R__views.sql":                     "after each change",
 		"1_a.sql 2_b.go":                             "is a program",
@@ -264,6 +276,9 @@ func TestDirectoriesOfOtherTools(t *testing.T) {
 		read, err := ReadDir(dir)
 		if err == nil {
 			_, err = read.Plan(Listing{Withdrawn: []string{"0009_withdrawn"}})
+		}
+		if noted := strings.Contains(read.Note, "2_b.sql"); noted != strings.Contains(files, "old/") {
+			t.Errorf("%s has the note %q", files, read.Note)
 		}
 		var names []string
 		for _, m := range read.Files {
@@ -317,9 +332,6 @@ func TestAMarkInsideAStringIsText(t *testing.T) {
 		must(0, f.submit(m.Name, m.SQL))
 		if f.work(); f.query("acme", "SELECT * FROM "+m.Name) != text {
 			t.Errorf("%q was changed", text)
-		}
-		if _, err := m.accept(false); err == nil {
-			t.Errorf("%q was left to the earlier rules", text)
 		}
 		if err := f.submit("marked", "-- +goose Up\n"+m.SQL); err == nil || !strings.Contains(err.Error(), "line 3") {
 			t.Errorf("%q in a file of goose's: %v", text, err)

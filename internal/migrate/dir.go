@@ -26,6 +26,10 @@ var (
 	flywayExtra = regexp.MustCompile(`^(R__|B[0-9][0-9._]*__|(before|after)(Each)?Migrate)`)
 	// No tool runs these, though they may have a migration's number.
 	neverRun = regexp.MustCompile(`(_test\.go|\.md|\.sql(~|\.bak|\.orig))$`)
+	// These hold SQL under another ending. Editors hide their own files.
+	holdsSQLByName = regexp.MustCompile(`(?i)^[^.].*\.(sql[. ].*|ddl|[pt]sql|pgsql)$`)
+	// sqlc's output and a schema for Drizzle are named like those, and are an application's code.
+	codeByName = regexp.MustCompile(`\.sql\.(go|[cm]?[jt]s)$`)
 	// A script's settings under Flyway that change nothing here.
 	idleSettings = regexp.MustCompile(`(?i)^(\s*(#.*|executeInTransaction\s*=\s*\w+|encoding\s*=\s*UTF-8))*\s*$`)
 )
@@ -61,6 +65,8 @@ func NameOf(path string) string {
 // A Folder is a directory of migrations.
 type Folder struct {
 	Files []Migration // in the order of their numbers
+	// Note tells of SQL in a subfolder, where the folder's own tool does not look either.
+	Note string
 
 	dir     string
 	journal []string // the names that drizzle-kit lists; nil if it has no journal here
@@ -78,7 +84,7 @@ func ReadDir(dir string) (f Folder, _ error) {
 		return f, err
 	}
 	for _, entry := range entries {
-		path, err := upwardFile(dir, entry.Name())
+		path, err := upwardFile(dir, entry.Name(), entries)
 		if err != nil {
 			return f, err
 		} else if path == "" {
@@ -94,14 +100,23 @@ func ReadDir(dir string) (f Folder, _ error) {
 		return f, fmt.Errorf("%s holds no .sql files", dir)
 	}
 	slices.SortFunc(f.Files, func(a, b Migration) int { return Compare(a.Name, b.Name) })
-	return f, cmp.Or(f.checkSubfolders(entries), f.checkOrder())
+	err = f.checkSubfolders(entries)
+	if err != nil && f.toolLooksOnlyAtTop() {
+		f.Note, err = err.Error(), nil
+	}
+	return f, cmp.Or(err, f.checkOrder())
 }
 
 // upwardFile returns the path of the SQL that an entry of a directory stands for, if that is to run.
-func upwardFile(dir, entry string) (string, error) {
+func upwardFile(dir, entry string, all []os.DirEntry) (string, error) {
 	path := filepath.Join(dir, entry)
 	name, isSQL := strings.CutSuffix(entry, ".sql")
-	numbered := version(name) != nil || !isSQL && version(strings.TrimSuffix(name, filepath.Ext(name))) != nil
+	stem := name
+	if !isSQL {
+		stem = strings.TrimSuffix(name, filepath.Ext(name))
+	}
+	numbered := version(name) != nil || version(stem) != nil
+	likeSQL := holdsSQLByName.MatchString(entry) && !codeByName.MatchString(entry)
 	switch isFolder := isDir(path); {
 	case isFolder && exists(path, inFolder) && numbered:
 		return filepath.Join(path, inFolder), nil
@@ -109,8 +124,10 @@ func upwardFile(dir, entry string) (string, error) {
 		return "", fmt.Errorf("%s needs a number, as in 001_tables", path)
 	case isFolder && numbered || !isSQL && endsInSQL(name):
 		return "", errLeftOut(path)
-	case isFolder || flywayUndo.MatchString(name) || neverRun.MatchString(entry):
+	case isFolder || neverRun.MatchString(entry):
 		return "", nil
+	case flywayUndo.MatchString(stem):
+		return "", checkUndoes(path, stem, all)
 	case strings.HasSuffix(entry, ".sql.conf"):
 		settings, err := os.ReadFile(path)
 		if err == nil && !idleSettings.Match(settings) {
@@ -118,7 +135,7 @@ func upwardFile(dir, entry string) (string, error) {
 				"migration too if that is not to run", path)
 		}
 		return "", err
-	case !isSQL && (numbered || flywayExtra.MatchString(name)):
+	case !isSQL && (numbered || flywayExtra.MatchString(name) || likeSQL):
 		return "", fmt.Errorf("%s would be left out. If it is a program, write it as SQL, or run its tool "+
 			"on each database; if it is no migration, move it away", path)
 	case !isSQL:
@@ -139,6 +156,18 @@ func upwardFile(dir, entry string) (string, error) {
 	return "", fmt.Errorf("%s undoes a migration that is not there; move it away", path)
 }
 
+// checkUndoes fails unless a file such as U2__name has a migration to undo. Under refinery it is itself one.
+func checkUndoes(path, name string, all []os.DirEntry) error {
+	undone := "V" + strings.TrimSuffix(name[1:], ".sql")
+	if slices.ContainsFunc(all, func(e os.DirEntry) bool {
+		other, isSQL := strings.CutSuffix(e.Name(), ".sql")
+		return isSQL && styleOf(other) == flywayStyle && Compare(other, undone) == 0
+	}) {
+		return nil
+	}
+	return fmt.Errorf("%s undoes a migration that is not there; move it away, or call it %s.sql if it is to run", path, undone)
+}
+
 func exists(dir, name string) bool {
 	_, err := os.Stat(filepath.Join(dir, name))
 	return err == nil
@@ -156,13 +185,14 @@ func errLeftOut(path string) error {
 		"directory. Move it there, or away", path, plainStyle, folderStyle)
 }
 
-// checkSubfolders fails if a migration may lie below the top, unless the tool is known to look only there.
-func (f Folder) checkSubfolders(entries []os.DirEntry) error {
-	if f.journal != nil || !slices.ContainsFunc(f.Files, func(m Migration) bool {
+func (f Folder) toolLooksOnlyAtTop() bool {
+	return f.journal != nil || !slices.ContainsFunc(f.Files, func(m Migration) bool {
 		return !strings.Contains(m.SQL, "+goose") && !isDbmates(m)
-	}) {
-		return nil
-	}
+	})
+}
+
+// checkSubfolders fails if a migration may lie below the top.
+func (f Folder) checkSubfolders(entries []os.DirEntry) error {
 	for _, entry := range entries {
 		folder := filepath.Join(f.dir, entry.Name())
 		if strings.HasPrefix(entry.Name(), ".") || !isDir(folder) {

@@ -28,7 +28,7 @@ func (m Migration) asEarlier() (script, error) {
 const dropsOnBothSides = "DROP TABLE parent; PRAGMA foreign_keys = ON; DROP TABLE scratch"
 
 func TestALaterPragmaDoesNotLetAnEarlierDropCascade(t *testing.T) {
-	if _, err := (Migration{"m", dropsOnBothSides}).accept(false); !errors.Is(err, cluster.ErrInvalid) {
+	if _, err := (Migration{"m", dropsOnBothSides}).asEarlier(); !errors.Is(err, cluster.ErrInvalid) {
 		t.Errorf("in one file: %v", err)
 	}
 	guarded, _ := Migration{"a", "DROP TABLE parent"}.asEarlier()

@@ -37,7 +37,8 @@ type fleet struct {
 	top       *topology.Topology
 	names     *directory.Directory
 
-	old   bool // the cluster has yet to be upgraded
+	old   bool // submit stores a migration as release 0.1.0 has left it
+	third bool // the cluster has yet to be upgraded
 	blank bool // the node has not joined
 	// away has the databases that do not answer. One that is about to leave commits first.
 	away, leaving sync.Map
@@ -89,7 +90,7 @@ func (f *fleet) found(name string) uint64 {
 func (f *fleet) create(name, sql string) {
 	ctx, group := f.t.Context(), f.found(name)
 	must(f.names.Reserve(ctx, name, group, "n"))
-	must(f.Exec(ctx, must(f.names.Publish(ctx, name, group, []string{"n"}, 1)), hrana.SQL(sql)))
+	must(f.Exec(ctx, must(f.names.Publish(ctx, name, group, []string{"n"}, 1, 0)), hrana.SQL(sql)))
 }
 
 func (f *fleet) Open(s topology.System) systemsql.DB {
@@ -150,7 +151,7 @@ func (f *fleet) Check() error {
 }
 
 func (f *fleet) Topology() *topology.Topology           { return f.top }
-func (f *fleet) Allows(v format.Version) bool           { return v < format.Third || !f.old }
+func (f *fleet) Allows(v format.Version) bool           { return v < format.Fourth || !f.third }
 func (f *fleet) Outdated()                              {}
 func (f *fleet) Directory() *directory.Directory        { return f.names }
 func (f *fleet) Size() int                              { return 1 }
@@ -163,7 +164,11 @@ func (f *fleet) Announced() uint64                      { return 0 }
 func (f *fleet) NoteUpkeep(string, error)               {}
 
 func (f *fleet) submit(name, sql string) error {
-	return f.Submit(f.t.Context(), Submission{Migration: Migration{name, sql}})
+	err := f.Submit(f.t.Context(), Submission{Migration: Migration{name, sql}})
+	if err == nil && f.old {
+		_, err = f.store.write(f.t.Context(), hrana.SQL(`UPDATE migrations SET sql = ? WHERE name = ?`, sql, name))
+	}
+	return err
 }
 
 // work runs the job once, and returns the status of the last migration.
@@ -328,6 +333,7 @@ func TestAMigrationRunsThoughARescuedRootHasForgottenALaterID(t *testing.T) {
 	must(f.Root(ctx, hrana.SQL(`UPDATE migrations SET id = 1 << 52`))) // as by a clock far ahead
 	f.work()
 	must(f.Root(ctx, hrana.SQL(`DELETE FROM migrations`), hrana.SQL(`DELETE FROM sqlite_sequence`)))
+	must(0, f.Retire(ctx, Retirement{[]string{"1"}}))
 	must(0, f.submit("2", "INSERT INTO t VALUES (2)"))
 	if s, had := f.work(), must(f.Applied(ctx, "acme")); len(had) != 2 {
 		t.Errorf("the database has had %v, and the status is %+v", had, s)

@@ -48,12 +48,18 @@ func (m *Migrator) readHold(ctx context.Context, database string) (version strin
 	return results[0].Rows[0][0].Text(), results[0].Rows[0][1].Int == 1, nil
 }
 
+// ErrHeldSince refuses a hold whose id is outdated, of a name that is held. That hold is then complete.
+var ErrHeldSince = errors.New("is held already")
+
 // Hold keeps all migrations from the database of a name, and from any that is given the name later.
 // Once it has returned nil, none is running there. An id, if given, must be that of its HoldState.
 func (m *Migrator) Hold(ctx context.Context, database, id string) error {
 	held, err := m.changeHold(ctx, database, id, fmt.Sprintf(`INSERT OR IGNORE INTO holds (name)
 		SELECT ?1 WHERE ?2 = %s AND (SELECT count(*) FROM holds) < %d`, holdVersion, maxHolds))
-	if err != nil {
+	var outdated error
+	if held && errors.Is(err, cluster.ErrRefused) {
+		outdated = fmt.Errorf("%w, and %w", err, ErrHeldSince)
+	} else if err != nil {
 		return err
 	}
 	if !held {
@@ -69,7 +75,7 @@ func (m *Migrator) Hold(ctx context.Context, database, id string) error {
 		return fmt.Errorf("%w: %q is held, but a migration that had begun there may yet finish; "+
 			"hold it again: %v", cluster.ErrUnknown, database, err)
 	}
-	return nil
+	return outdated
 }
 
 // Release ends a hold, if there is one. An id, if given, must be that of the name's HoldState.
@@ -112,9 +118,9 @@ func (m *Migrator) changeHold(ctx context.Context, database, id, sql string) (he
 	}
 	row := results[len(results)-1].Rows[0]
 	if row[0].Text() != version {
-		return false, stale
+		err = stale
 	}
-	return row[1].Int == 1, nil
+	return row[1].Int == 1, err
 }
 
 // awaitMigration waits for a migration that has a database's write lock. Any that gets the lock

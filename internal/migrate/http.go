@@ -15,7 +15,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -37,6 +36,7 @@ func (m handlers) routes() map[string]Route {
 		"POST /v1/migrations":                     m.serveSubmit,
 		"POST /v1/migrations/rehearse":            m.serveRehearse,
 		"POST /v1/migrations/adopt":               m.serveAdopt,
+		"POST /v1/migrations/retire":              m.serveRetire,
 		"GET /v1/migrations/{name}":               m.serveStatus,
 		"GET /v1/migrations/{name}/failures":      m.serveFailures,
 		"DELETE /v1/migrations/{name}":            m.serveWithdraw,
@@ -123,13 +123,21 @@ func (m handlers) serveList(r *http.Request) (int, any, error) {
 	}
 	statuses, err := m.report(r.Context(), c, c.history)
 	return http.StatusOK, Listing{
-		Migrations: statuses, Withdrawn: c.withdrawn, Held: c.held, NotesPasts: m.cluster.Allows(format.Third),
+		Migrations: statuses, Withdrawn: c.withdrawn, Held: c.held, NotesPasts: true,
 	}, err
 }
 
 func (m handlers) serveWithdraw(r *http.Request) (int, any, error) {
 	name := r.PathValue("name")
 	return http.StatusOK, withdrawnStatus(name), m.Withdraw(r.Context(), name)
+}
+
+func (m handlers) serveRetire(r *http.Request) (int, any, error) {
+	var retirement Retirement
+	if err := decode(r, &retirement); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, retirement, m.Retire(r.Context(), retirement)
 }
 
 func (m handlers) serveApplied(r *http.Request) (int, any, error) {
@@ -146,6 +154,9 @@ func (m handlers) serveSubmit(r *http.Request) (int, any, error) {
 	var s Request
 	if err := decode(r, &s); err != nil {
 		return 0, nil, err
+	}
+	if s.Blank() && !s.MayBeBlank {
+		return 0, nil, script{name: s.Name, invalid: errNoStatement}.check()
 	}
 	return http.StatusAccepted, map[string]string{"name": s.Name}, m.Submit(r.Context(), s.Submission, s.Only...)
 }

@@ -42,7 +42,7 @@ func (m *Migrator) mayBeFromElsewhere(ctx context.Context, name string, group ui
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	db, err := m.cluster.Directory().Get(ctx, name)
-	if err != nil || db.Schema.PastUnknown() || group != 0 && group != db.Group {
+	if err != nil || db.Schema.PastUnknown() || group != 0 && !db.Describes(group) {
 		return true, err
 	}
 	if db.State == directory.Live {

@@ -27,7 +27,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
-	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -37,19 +36,10 @@ const (
 	// Canaries is how many databases must take a migration before the rest get it.
 	Canaries = 5
 
-	// Each cell's work is paced twice: by a rate, and by a window that slows it when the nodes are busy.
-	visitInterval = time.Second / 400
-	visitsAtOnce  = 16
 	// maxLoneTimeouts is how many databases in a row may run out of time alone before the migration is taken to be at fault.
 	maxLoneTimeouts = 3
 	// pageSize bounds the visits that are repeated if a steward dies.
 	pageSize = 500
-	// A large fleet would take hours at that pace. So with each speedUpEvery visits of a sweep, those three grow by
-	// as much again, up to maxSpeed times.
-	speedUpEvery, maxSpeed = 8000, 8
-	// Each visit leaves replicas that take memory until their checkpoint. While this node has more than maxUnsaved,
-	// pages are of the first size, with diskPause between them.
-	maxUnsaved, diskPause = 8000, 2 * time.Second
 
 	tick = 500 * time.Millisecond
 	// sweepInterval is how long a database that was unavailable, or whose creator died before
@@ -110,11 +100,13 @@ type Migrator struct {
 	// catchUps bounds the new databases being migrated; more wait.
 	catchUps *semaphore.Weighted
 	bookmark func(context.Context, directory.Entry) (string, error) // may be nil
+	load     Load
 }
 
 // New returns a Migrator, which does nothing in the background until Run.
 func New(c Cluster, log *slog.Logger) *Migrator {
 	m := &Migrator{cluster: c, log: log, store: catalogStore{cluster: c}, catchUps: semaphore.NewWeighted(2 * visitsAtOnce)}
+	m.load = fullLoad
 	m.shared.read = m.store.read
 	m.shared.gap = func(took time.Duration) time.Duration { return gap(c.Size(), took) }
 	return m
@@ -273,16 +265,12 @@ func (m *Migrator) trial(ctx context.Context, c *catalog, h history) (stage, err
 // sweep visits once each database of a cell that is behind h, for as long as that is this node's task.
 func (m *Migrator) sweep(ctx context.Context, cell int, h history) (err error) {
 	names := m.cluster.Directory().InCell(cell)
-	for after, more, visited := "", true, 0; more && err == nil; {
+	for after, more := "", true; more && err == nil; {
 		if now, ok := m.cluster.Steward(); !ok || now != cell {
 			break
 		}
-		size := pageSize * min(1+visited/speedUpEvery, maxSpeed)
-		if _, unsaved := m.cluster.Replicas(); unsaved > maxUnsaved && work.Sleep(ctx, diskPause) {
-			size = pageSize
-		}
-		after, more, err = m.visitPage(ctx, names, h, after, size)
-		visited += size
+		m.awaitDisk(ctx)
+		after, more, err = m.visitPage(ctx, names, h, after, pageSize)
 	}
 	return err
 }
@@ -333,13 +321,10 @@ func (m *Migrator) visitAll(ctx context.Context, h history, entries []directory.
 		return err
 	}
 	var visits errgroup.Group
-	speed := max(1, (len(entries)+pageSize-1)/pageSize)
-	visits.SetLimit(speed * visitsAtOnce)
-	pace := time.Tick(visitInterval)
+	pace := m.load.pacerFor(ctx, len(entries))
+	visits.SetLimit(pace.atOnce)
 	for i := range entries {
-		if i > 0 && i%speed == 0 {
-			<-pace
-		}
+		pace.wait()
 		visits.Go(func() error { return visit(i) })
 	}
 	err := visits.Wait()

@@ -22,12 +22,14 @@ func TestCheckRefusesWhatCouldEscapeTheTransaction(t *testing.T) {
 		"INSERT INTO a VALUES ('; COMMIT;'); CREATE TABLE ends(x)": true,
 
 		"INSERT INTO a VALUES ('Caf\xe9')": false,
-		"":                                 false,
-		"-- nothing yet":                   false,
-		"BEGIN; DROP TABLE a; END":         false,
+		"":                                 true,
+		"-- nothing yet":                   true,
+		"BEGIN; DROP TABLE a; END":         true,
 		"DROP TABLE a;/**/commit":          false,
 		"DROP TABLE a;\uFEFFCOMMIT":        false,
 		"DROP TABLE a; rollback":           false,
+		"BEGIN; DROP TABLE a; ROLLBACK":    false,
+		"BEGIN; BEGIN; COMMIT; COMMIT":     false,
 		"vacuum;":                          true,
 		"VACUUM INTO 'x'":                  false,
 		"DROP TABLE a; VACUUM":             false,
@@ -104,7 +106,7 @@ func TestALegacyRenameHasTheForeignKeysThatItsFileSet(t *testing.T) {
 		stop + rename + start + "INSERT INTO a SELECT * FROM old; DROP TABLE old",
 		rename + stop + "DELETE FROM b",
 	} {
-		if _, err := (Migration{"m", sql}).accept(false); !errors.Is(err, cluster.ErrInvalid) {
+		if _, err := (Migration{"m", sql}).asEarlier(); !errors.Is(err, cluster.ErrInvalid) {
 			t.Errorf("%q: %v", sql, err)
 		}
 	}
@@ -119,7 +121,7 @@ func TestAlterColumnHasForeignKeysOffIfItsFileSaysSo(t *testing.T) {
 			t.Errorf("%q: foreign keys are not off: %v", sql, err)
 		}
 	}
-	if _, err := (Migration{"m", stop + alter + start + "DELETE FROM b"}).accept(false); !errors.Is(err, cluster.ErrInvalid) {
+	if _, err := (Migration{"m", stop + alter + start + "DELETE FROM b"}).asEarlier(); !errors.Is(err, cluster.ErrInvalid) {
 		t.Error(err)
 	}
 }

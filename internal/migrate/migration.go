@@ -44,6 +44,11 @@ type Migration struct {
 // Check reports, as cluster.ErrInvalid, why m could never be applied as it is written.
 func (m Migration) Check() error { return m.read(parse).check() }
 
+// Blank reports whether the file lacks even a comment.
+func (m Migration) Blank() bool {
+	return strings.TrimSpace(strings.TrimPrefix(m.SQL, byteOrderMark)) == ""
+}
+
 func (m Migration) checksum() string { return fmt.Sprintf("%x", sha256.Sum256([]byte(m.SQL))) }
 
 const byteOrderMark = "\uFEFF"
@@ -62,20 +67,31 @@ func (m Migration) spellings() []string {
 
 // A script is a Migration that is ready to run.
 type script struct {
-	name      string
-	checksum  string
-	spellings []string // see Migration.spellings
-	body      sqlite.Migration
-	earlier   earlierBody // in its place, if the cluster has accepted it under the earlier rules
-	hasPragma bool        // among its statements
-	vacuums   bool        // and does nothing else
-	invalid   error       // why no further database may get it
+	name        string
+	checksum    string
+	spellings   []string // see Migration.spellings
+	body        sqlite.Migration
+	earlier     earlierBody // in its place, if the cluster has accepted it under the earlier rules
+	hasPragma   bool        // among its statements
+	vacuums     bool        // and does nothing else
+	follows     string      // see followsMark
+	needsFourth bool        // a node that cannot serve format.Fourth would take it for invalid
+	invalid     error       // why no further database may get it
 	// copied says that it is from a shard's copy, which then also says whether it may run.
 	copied bool
 }
 
 // is reports whether a checksum is that of this file, however it was saved.
 func (s script) is(checksum string) bool { return slices.Contains(s.spellings, checksum) }
+
+// statements returns those that it runs, under either rules.
+func (s script) statements() []string {
+	all := slices.Clone(s.earlier.statements)
+	for _, step := range s.body.Steps {
+		all = append(all, step.SQL)
+	}
+	return all
+}
 
 func (s script) check() error {
 	if s.invalid != nil {
@@ -84,8 +100,8 @@ func (s script) check() error {
 	return nil
 }
 
-// rulesMark stands ahead of the stored SQL of each migration that was accepted under today's rules. It
-// needs format.Third. No file can begin with it, and an earlier build refuses it as an unknown mark.
+// rulesMark stands ahead of the stored SQL of each migration that was accepted under today's rules. No file
+// can begin with it.
 const rulesMark = "-- +migrate flotilla rules 3\n"
 
 // stored reads a migration as the catalog keeps it, with the meaning that it had when it was accepted.
@@ -96,27 +112,11 @@ func stored(name, text string) script {
 	return Migration{name, text}.read(parseEarlier)
 }
 
-// accept returns the text that the catalog is to keep for a new migration.
-func (m Migration) accept(upgraded bool) (text string, _ error) {
-	if err := m.Check(); err != nil || upgraded {
-		return rulesMark + m.SQL, err
-	}
-	s := m.read(parseEarlier)
-	today, _ := readMarks(m.SQL)
-	if earlier, _ := readUpward(m.SQL); s.invalid == nil && earlier.byTool != today.byTool {
-		s.invalid = errors.New("part of a string would be taken for a tool's mark")
-	}
-	if err := s.check(); err != nil {
-		return "", fmt.Errorf("%w. It can run as it is after 'flotilla cluster upgrade'", err)
-	}
-	return m.SQL, nil
-}
-
 // read gives a script even for a file that the rules refuse: the databases that have had it must still
 // get those that follow.
 func (m Migration) read(rules func(*script, Migration) error) (s script) {
 	sums := m.spellings()
-	s = script{name: m.Name, checksum: sums[0], spellings: sums}
+	s = script{name: m.Name, checksum: sums[0], spellings: sums, follows: followed(m.SQL)}
 	defer func() { // every node parses it, so a panic would end them all
 		if cause := recover(); cause != nil {
 			s.invalid = fmt.Errorf("a bug in Flotilla keeps it from being read: %v", cause)
@@ -137,7 +137,7 @@ func (m Migration) checkText() error {
 	}
 	for i, line := range strings.Split(m.SQL, "\n") {
 		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
-			return fmt.Errorf("line %d is not UTF-8 text; convert the file, as with iconv", i+1)
+			return fmt.Errorf("line %d is not UTF-8 text, or has a NUL byte; save the file as UTF-8, or retype that line", i+1)
 		}
 	}
 	return nil
@@ -158,9 +158,18 @@ func parse(s *script, m Migration) error {
 	if err != nil {
 		return err
 	}
-	statements, err := file.statements()
+	statements, err := file.statementsIn(anyTransactions)
 	if err != nil {
 		return err
+	}
+	earlier, err := file.statements()
+	hasScratch := makeScratchOrdinary(statements)
+	s.needsFourth = err != nil || len(earlier) != len(statements) || hasScratch
+	for _, c := range file.doubtfulComments() {
+		if s.needsFourth = true; !file.accountsForUndo(m) && !c.isHarmless(statements) {
+			return fmt.Errorf("line %d looks like the start of an undo half, which would run too; "+
+				"remove that half, or else reword %.60q", c.line, strings.TrimSpace(c.text))
+		}
 	}
 	if s.vacuums = len(statements) == 1 && isVacuum(statements[0].sql); s.vacuums {
 		return nil
@@ -189,7 +198,7 @@ func parse(s *script, m Migration) error {
 		}
 	}
 	if len(s.body.Steps) == 0 && !file.byTool && !strings.Contains(m.SQL, prismaEmpty) {
-		return errNoStatement
+		s.needsFourth = true
 	}
 	return nil
 }

@@ -32,6 +32,8 @@ const (
 type Request struct {
 	Submission
 	Only []string `json:"only,omitzero"`
+	// MayBeBlank allows SQL that lacks even a comment, which is otherwise taken for a mistake.
+	MayBeBlank bool `json:"blank,omitempty"`
 }
 
 // checkChosen keeps a misspelt name, or an empty list, from passing for a trial.

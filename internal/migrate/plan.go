@@ -92,6 +92,9 @@ func (l Listing) Plan(files []Migration) ([]Submission, error) {
 	if len(files) == 0 {
 		return nil, nil
 	}
+	if last := files[len(files)-1]; last.Blank() && !l.accepted(last) {
+		return nil, fmt.Errorf("%s is empty, and could not be written once databases have had it; finish it, or put in a comment", last.Name)
+	}
 	if err := checkSettled(l.Migrations, after); err != nil {
 		return nil, err
 	}
@@ -108,7 +111,7 @@ func (l Listing) Plan(files []Migration) ([]Submission, error) {
 
 // checkNotRenamed refuses a new file with the SQL of a migration that has run, and whose file is gone.
 func (l Listing) checkNotRenamed(file Migration, files []Migration) error {
-	if l.Lists(file.Name) {
+	if l.Lists(file.Name) || !holdsSQL(file.SQL) {
 		return nil
 	}
 	sums := file.spellings()

@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"io"
 	"runtime"
 	"sync"
@@ -11,8 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/flotilla-db/flotilla/internal/cluster"
-	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -70,18 +67,4 @@ func TestAMigrationInAFileHasItsLimitOfTime(t *testing.T) {
 	if limit := database.DefaultMaxCallTime; worked < limit/2 || worked > 3*limit {
 		t.Errorf("it has worked for %v, with a limit of %v", worked, limit)
 	}
-}
-
-func TestBeforeTheUpgradeAnImportIsAdoptedFirst(t *testing.T) {
-	f, ctx := startFleet(t), t.Context()
-	f.old = true
-	f.create("acme", table)
-	db := must(f.find(ctx, "acme"))
-	db.Schema.Migrated = directory.PastUnknown
-	f.names.NoteSchemas(ctx, []directory.Entry{db})
-	if err := f.submit("1", insert); !errors.Is(err, cluster.ErrRefused) {
-		t.Errorf("while 0.1.0 could run it: %v", err)
-	}
-	must(f.Adopt(ctx, Adoption{Database: "acme", Applied: []Mark{}}))
-	must(0, f.submit("1", insert))
 }

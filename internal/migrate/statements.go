@@ -16,6 +16,8 @@ type statement struct {
 	inTransaction bool // under the file's own tool
 }
 
+func outlineOf(sql string) string { return strings.Join(sqlite.Outline(sql, 12), " ") }
+
 func split(sql string) ([]string, error) {
 	statements, rest := sqlite.Split(sql)
 	if last, open := sqlite.Split(rest + "\n;"); open != "" {
@@ -26,29 +28,53 @@ func split(sql string) ([]string, error) {
 	return statements, nil
 }
 
-// statements leaves out BEGIN and COMMIT where a tool leaves transactions to the file. Ours stands for those.
-func (u upward) statements() (all []statement, _ error) {
+// A transactionRule says whether a section may begin and commit transactions, and whether it starts inside one.
+type transactionRule func(u upward, s section, outlines []string) (mayControl, startsInside bool)
+
+// toolsTransactions allows that only where a tool's marks leave transactions to the file.
+func toolsTransactions(u upward, s section, _ []string) (mayControl, startsInside bool) {
+	return u.byTool && s.outermost, !s.outermost
+}
+
+// anyTransactions also allows it in a file without marks, and in one that steps out of its tool's transaction by a
+// COMMIT, to set foreign keys, and back in by a BEGIN.
+func anyTransactions(_ upward, s section, outlines []string) (mayControl, startsInside bool) {
+	first := slices.IndexFunc(outlines, func(o string) bool { return begins.MatchString(o) || commits.MatchString(o) })
+	stepsOut := first >= 0 && commits.MatchString(outlines[first])
+	return s.outermost || stepsOut, !s.outermost || stepsOut
+}
+
+func (u upward) statements() ([]statement, error) { return u.statementsIn(toolsTransactions) }
+
+// statementsIn leaves out the BEGINs and COMMITs that a rule allows. Our transaction stands for those.
+func (u upward) statementsIn(rule transactionRule) (all []statement, _ error) {
 	for _, section := range u.sections {
 		statements, err := split(section.sql)
 		if err != nil {
 			return nil, err
 		}
-		mayBegin, inTransaction := u.byTool && section.outermost, !section.outermost
-		text, at := []byte(section.sql), 0
-		for _, sql := range statements {
+		outlines := make([]string, len(statements))
+		for i, sql := range statements {
+			outlines[i] = outlineOf(sql)
+		}
+		mayControl, startsInside := rule(u, section, outlines)
+		text, at, inTransaction := []byte(section.sql), 0, startsInside
+		for i, sql := range statements {
 			start, end := sqlite.Cut(text[at:])
-			switch outline := strings.Join(sqlite.Outline(sql, 12), " "); {
-			case mayBegin && !inTransaction && begins.MatchString(outline):
+			switch {
+			case mayControl && !inTransaction && begins.MatchString(outlines[i]):
 				inTransaction = true
-			case mayBegin && inTransaction && commits.MatchString(outline):
+			case mayControl && inTransaction && commits.MatchString(outlines[i]):
 				inTransaction = false
 			default:
-				all = append(all, statement{sql, outline, section.lineAt(at + start), inTransaction})
+				all = append(all, statement{sql, outlines[i], section.lineAt(at + start), inTransaction})
 			}
 			at += end
 		}
-		if mayBegin && inTransaction {
+		if inTransaction && !startsInside {
 			return nil, errors.New("it begins a transaction that it does not commit")
+		} else if startsInside && !inTransaction {
+			return nil, errors.New("it has a COMMIT without a BEGIN")
 		}
 	}
 	return all, nil

@@ -93,7 +93,8 @@ func (m *Migrator) Restored(ctx context.Context, database string) error {
 	if err := m.forgetSchema(ctx, database); err != nil {
 		return err
 	}
-	return m.bringLevel(ctx, database)
+	_, err := m.bringLevel(ctx, database)
+	return err
 }
 
 func (m *Migrator) forgetSchema(ctx context.Context, database string) error {

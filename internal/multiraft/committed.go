@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
@@ -78,6 +79,29 @@ func (e *Engine) Tap(buffer *commit.Buffer) {
 			buffer.Press()
 		}
 	})
+}
+
+// departurePatience is how long a removed replica stays for a consumer that does not answer.
+const departurePatience = 5 * time.Second
+
+// departure is the wait of a replica that its group has removed.
+type departure struct {
+	*commit.Departure
+	since time.Duration
+}
+
+// staysForConsumer reports whether a removed replica must wait, since its successor's log lacks the earlier changes.
+// Its leader repeats the news until it has gone.
+func (g *group) staysForConsumer() bool {
+	tap := g.n.tap.Load()
+	readable := g.state == running && g.n.serving() && !g.file.Unusable()
+	if tap == nil || !readable || g.config.System() || g.n.leaving {
+		return false
+	}
+	if g.departure == nil {
+		g.departure = &departure{tap.Depart(g.id), g.now()}
+	}
+	return !g.departure.Allowed() && g.now()-g.departure.since < departurePatience
 }
 
 // current returns a replica that is [Committed.Current].

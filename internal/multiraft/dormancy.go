@@ -31,8 +31,6 @@ type dormancy struct {
 	loadedAt, dormantAt int
 	// unloading says that the last tick has found some to unload.
 	unloading bool
-	// resumed counts the leaders that have been loaded.
-	resumed uint64
 	// reviewed says that a stop has loaded those that nobody vouches for.
 	reviewed bool
 	scratch  [dormantMembers]member
@@ -119,7 +117,7 @@ func (ds *dormancy) mayUnload(g *group) bool {
 	troubled := func(m *member) bool { return m.denied || m.lost() }
 	switch {
 	case g.state != running, n.queue.awake.Has(g), n.queue.touched.Has(g):
-	case g.lead == nil && g.raft != nil, g.active():
+	case g.lead == nil && (g.raft != nil || g.isSteady()), g.active():
 	case g.tallied.uncounted, g.viewChanges != n.sweep.changes:
 	case len(g.requests.waiting)+len(g.proposals.waiting) > 0, n.receiver.Has(g.id):
 	case g.log.Last() == 1, !g.log.AtRest(): // a new group's followers must go on waiting for its first leader
@@ -190,8 +188,7 @@ func (ds *dormancy) load(d *dormant) (g *group) {
 
 	defer g.contain()
 	if d.lead.leads {
-		ds.resumed++
-		d.lead.resume(g, ds.resumed)
+		d.lead.resume(g)
 	}
 	if n.ends.question != 0 {
 		n.ends.about[g] = g.config.Index

@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
+	"github.com/flotilla-db/flotilla/internal/multiraft/steady"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/replica/files"
@@ -77,7 +78,7 @@ type group struct {
 		peer    *peers.Peer
 	}
 
-	// raft is nil in a follower that rests.
+	// raft is nil in a replica that is steady, and in a follower that rests.
 	raft *raft.RawNode
 	log  *wal.Stream
 	file *files.File
@@ -95,6 +96,8 @@ type group struct {
 	final             final
 	// founded is [Committed.Founded].
 	founded *commit.Position
+	// departure is nil until it has heard of its removal.
+	departure *departure
 }
 
 // addGroup returns a replica that has neither a log nor a file yet.
@@ -127,6 +130,7 @@ func (g *group) become(next state) bool {
 func (g *group) halt(next state, why error) {
 	g.become(next)
 	g.resign(why)
+	g.follower.steady = steady.Follower{}
 	g.n.tally.changed(g)
 	g.n.queue.touched.Remove(g)
 	g.n.queue.awake.Remove(g)

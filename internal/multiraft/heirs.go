@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -21,6 +22,10 @@ const (
 	ownWeight = 0.5
 	// An heir has work invested, and stays unless another would gain heirsSlack of the node's load.
 	heirsSlack = 1.0 / 16
+	// A new heir is cold until it has read its pages. A node that has just returned runs no calls, and would be named
+	// for all its groups at once. So it replaces none while it is warming up, and then only fewChanges at a time, or one
+	// in changeShare.
+	fewChanges, changeShare = 2, 32
 )
 
 // nameHeirs gives each leader that takes calls the heir that would leave the survivors most even.
@@ -54,6 +59,7 @@ func (n *node) nameHeirs() {
 			e.heir = 0
 		}
 	}
+	changes := max(fewChanges, len(estates)/changeShare)
 	for _, e := range estates {
 		var best *member
 		for i := range e.g.members {
@@ -65,10 +71,12 @@ func (n *node) nameHeirs() {
 			continue
 		}
 		if heir := e.g.members.find(e.heir); heir != nil {
-			if calls[heir.peer.Index()]-calls[best.peer.Index()] <= e.calls+total*heirsSlack {
+			gains := calls[heir.peer.Index()]-calls[best.peer.Index()] > e.calls+total*heirsSlack
+			if !gains || changes == 0 || best.peer.Says(wire.FlagWarming) {
 				continue
 			}
 			calls[heir.peer.Index()] -= e.calls
+			changes--
 		}
 		e.heir = best.Replica
 		calls[best.peer.Index()] += e.calls
@@ -80,8 +88,13 @@ func (m *member) fitHeir() bool {
 		!m.peer.Says(wire.FlagCold|wire.FlagLeaving)
 }
 
+func (n *node) warmingFlag() wire.Flags {
+	warming := n.files.Cache.HasColdHeirs() || !n.receiver.Idle()
+	return wire.FlagWarming.If(warming && n.allowed >= format.Fourth)
+}
+
 // Heir implements [files.Owner].
 func (r replica) Heir() bool { return r.g.lead == nil && r.g.follower.heir == r.g.replica }
 
 // RehearseWith is [files.PageCache.RehearseWith].
-func (n *node) RehearseWith(read func(*pages.Snapshot)) { n.files.Cache.RehearseWith(read) }
+func (n *node) RehearseWith(read func(*pages.Rehearsal)) { n.files.Cache.RehearseWith(read) }

@@ -13,7 +13,7 @@ import (
 type Limits struct {
 	// Log bounds the log's files. Writes are refused before they would pass it, and checkpoints and
 	// reclamation are paced to stay well below. The default is an eighth of the disk, and at most
-	// 4 GiB.
+	// 4 GiB or half of Memory, whichever is more.
 	Log int64
 	// Segment is the size of one log file. If it is set, Log bounds only those, and not the slots.
 	Segment int64
@@ -25,8 +25,6 @@ type Limits struct {
 	// Pending is the memory for committed deltas that are in no checkpoint, and for the pages that
 	// leaders hold until then. Near it checkpoints come sooner, and beyond it writes are refused.
 	Pending int64
-	// Cache is how much of the files the kernel has memory for.
-	Cache int64
 	// Queued is the memory for all groups' deltas that are not committed yet. Beyond it writes are refused.
 	Queued int64
 	// Piece is the most of a delta that one log entry carries.
@@ -49,20 +47,18 @@ type Limits struct {
 }
 
 func (l Limits) withDefaults(diskSize int64) Limits {
-	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 4<<30))
+	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), max(4<<30, l.Memory/2)))
 	if l.Segment == 0 {
 		l.Segment, l.Log = min(max(l.Log/32, 256<<10), 64<<20), max(l.Log-raftlog.SlotsSize, 1)
 	}
-	// The rest of the process takes about this much.
-	spare := l.Memory - min(l.Memory*3/4, 512<<20)
-	l.Pending = cmp.Or(l.Pending, min(spare*3/8, 4<<30), 256<<20)
-	l.Cache = cmp.Or(l.Cache, spare*5/8)
-	l.Queued = cmp.Or(l.Queued, min(l.Memory/6, 512<<20), 512<<20)
+	budget := memory.BudgetOf(l.Memory)
+	l.Pending = cmp.Or(l.Pending, budget.Pending, 256<<20)
+	l.Queued = cmp.Or(l.Queued, budget.Queued, 512<<20)
 	l.Piece = cmp.Or(l.Piece, 256<<10)
 	l.Chunk = cmp.Or(l.Chunk, 512<<10)
 	l.Frame = cmp.Or(l.Frame, 4<<20)
 	l.Tail = cmp.Or(l.Tail, 64)
-	l.Kept = cmp.Or(l.Kept, min(l.Memory/48, 256<<20), 64<<20)
+	l.Kept = cmp.Or(l.Kept, budget.Tails, 64<<20)
 	l.Loaded = cmp.Or(l.Loaded, 16<<10)
 	l.Reserve = cmp.Or(l.Reserve, disk.Reserve(diskSize))
 	return l

@@ -6,14 +6,20 @@ import (
 	"github.com/flotilla-db/flotilla/internal/memory"
 )
 
-// Loans stay, however much the other shares grow afterwards. So these must fit even if none gives way.
+// Loans stay, however much the other shares grow afterwards, and pending changes stay for a while. So these must fit,
+// whichever come first.
 func TestTheEnginesSharesFitTheNodeBesideAllThatItLends(t *testing.T) {
 	const node, largestWrite = 3 << 30, 768 << 20
-	account := memory.NewAccount(node)
-	for account.Borrow(0, 64<<10) {
-	}
 	l := Limits{Memory: node}.withDefaults(1 << 40)
-	if shares := l.Pending + l.Queued + l.Kept + account.Entries()[0] + largestWrite; shares > node {
-		t.Errorf("they come to %d MiB, on a node of %d", shares>>20, node>>20)
+	for first := int64(0); first <= l.Pending; first += l.Pending / 16 {
+		account := memory.NewAccount(node)
+		account.SetPending(first)
+		for account.Borrow(0, 64<<10) {
+		}
+		_, hard := account.SetPending(first)
+		pending := max(first, min(max(hard, l.Pending/2), l.Pending))
+		if shares := pending + l.Queued + l.Kept + account.Entries()[0] + largestWrite; shares > node {
+			t.Errorf("after %d MiB were pending they come to %d MiB, on a node of %d", first>>20, shares>>20, node>>20)
+		}
 	}
 }

@@ -30,8 +30,9 @@ type promises struct {
 	reads []heldRead
 	// hedges wait for a time instead of a position.
 	hedges []hedge
-	// ack is lent to Raft, which keeps no acknowledgement.
-	ack *pb.Message
+	// ack and ownAck are lent to Raft, which keeps no acknowledgement.
+	ack    *pb.Message
+	ownAck wire.Scratch
 }
 
 type heldVote struct {

@@ -72,6 +72,9 @@ func (t *Proposer) Head() *pages.Head { return t.head }
 // Settings returns the group's current settings.
 func (t *Proposer) Settings() Settings { return *t.settings.Load() }
 
+// System reports whether the group is one of Flotilla's own.
+func (t *Proposer) System() bool { return t.system }
+
 // Lost reports whether the proposer has ended.
 func (t *Proposer) Lost() bool { return t.lost.Load() }
 

@@ -121,7 +121,7 @@ func singleChange(kind pb.ConfChangeType, replica uint64) *pb.ConfChangeV2 {
 func (l *leader) hasQuorumWithout(m *member) bool {
 	switch {
 	case m.check == 0:
-		l.checks.ask(l.g.raft, l.g.now())
+		l.askCheck()
 		m.check = l.checks.asked
 		l.g.sched.touch()
 	case m.check > l.checks.confirmed:
@@ -195,7 +195,7 @@ func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 func (l *leader) proposeConfig(next Config, change *pb.ConfChangeV2, done func(error)) {
 	next.Terms = nil
 	change.Context, l.swap.levelAt = next.Append(nil), 0
-	if err := l.g.raft.ProposeConfChange(change); err != nil {
+	if err := l.g.loadRaft().ProposeConfChange(change); err != nil {
 		done(&NotLeaderError{})
 		return
 	}
@@ -233,7 +233,7 @@ func (g *group) applyConfig(entry *pb.Entry) {
 	g.lead.probing = true
 	if g.lead.checks.pending() {
 		// Raft would go on waiting for the answer of a voter that has been removed.
-		g.lead.checks.ask(g.raft, g.now())
+		g.lead.askCheck()
 	}
 	if next.Deleted {
 		g.lead.endProposer()

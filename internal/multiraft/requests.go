@@ -95,10 +95,19 @@ func (rs *requests) serve() {
 		rs.fail(&NotLeaderError{Leader: p.Name()})
 		return
 	}
-	if g.lead == nil || g.lead.transferring() {
-		return
+	if g.lead != nil && !g.lead.transferring() {
+		rs.serveAsLeader()
 	}
-	waiting := rs.waiting
+	if len(rs.waiting) > 0 {
+		rs.refuseIfStranded()
+	}
+	if len(rs.waiting) > 0 && g.lead != nil {
+		g.lead.leaveIfReplaying()
+	}
+}
+
+func (rs *requests) serveAsLeader() {
+	g, waiting := rs.g, rs.waiting
 	rs.waiting = nil
 	for _, r := range waiting {
 		switch {
@@ -109,6 +118,25 @@ func (rs *requests) serve() {
 		case rs.met(r):
 			r.done(nil)
 		default:
+			rs.waiting = append(rs.waiting, r)
+		}
+	}
+}
+
+// refuseIfStranded spares clients the wait for an election or a commit that cannot come. They would take up the connections
+// and the places of those whose databases have a majority.
+func (rs *requests) refuseIfStranded() {
+	g := rs.g
+	mayVote := func(m *member) bool { return m.peer == nil || !g.n.peers.Gone(m.peer) }
+	if !g.n.serving() || g.config.System() || g.members.quorum(mayVote) {
+		return
+	}
+	waiting := rs.waiting
+	rs.waiting = nil
+	for _, r := range waiting {
+		if r.need == needHead {
+			r.done(ErrNoQuorum)
+		} else {
 			rs.waiting = append(rs.waiting, r)
 		}
 	}

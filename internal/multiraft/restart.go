@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
@@ -34,6 +35,22 @@ func (e *Engine) PrepareRestart() (wait bool) {
 func (e *Engine) cold() bool {
 	files := e.files.Unready()
 	return files > coldFiles || files > 0 && e.loop.Now() < coldStart
+}
+
+// Newcomer reports whether calls had better go to the peers of a node that has just started: see [load.Debut].
+func (e *Engine) Newcomer() bool { return !e.debut.Over() && e.peersAreAtWork() }
+
+// peersAreAtWork reports whether some are busy, and none has just started too.
+func (e *Engine) peersAreAtWork() bool { return e.peers.AnyBusy() && !e.peers.AnySays(wire.FlagCold) }
+
+// tickDebut also ends it if the node has had to take calls, or all that started together would turn them away together.
+func (e *Engine) tickDebut() {
+	e.debut.Note(e.loop.Now(), e.serving(), load.Spare(e.load.Usage()) || !e.peersAreAtWork())
+}
+
+// adviceFlags tell the peers what work this node had better be spared.
+func (e *Engine) adviceFlags() wire.Flags {
+	return e.starvationFlags() | e.warmingFlag() | wire.FlagCold.If(e.cold())
 }
 
 // tickRestart ends the stop once the log is at rest.

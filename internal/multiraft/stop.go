@@ -312,7 +312,7 @@ func (s *stop) drain() {
 	s.n.eachDirty(resign)
 	s.n.receiver.CancelAll()
 	s.n.files.Drain()
-	s.n.beginGoodbye(s.restart)
+	s.n.beginGoodbye()
 	s.n.sayGoodbye()
 }
 

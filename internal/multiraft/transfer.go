@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 const (
@@ -15,6 +17,10 @@ const (
 	transferTicks = 20
 	// transferPatience is how long a transfer waits for a transaction to end.
 	transferPatience = 2 * time.Second
+
+	// A busy node measures its disk twice within ampleRoomLasts. Within scantRoomLasts, one that hovers at its
+	// reserve has touched it.
+	ampleRoomLasts, scantRoomLasts = 10 * loop.Tick, 10 * time.Second
 
 	// bridgeEvery is how long a voter must be out of reach before the leader asks who still reaches
 	// it, and asks again.
@@ -34,6 +40,8 @@ type transfer struct {
 	since     time.Duration
 	// optional marks one that only evens the nodes out, which is not worth a tenant's transaction.
 	optional bool
+	// roomAt is since when a follower has had the room that this node lacks, or zero.
+	roomAt time.Duration
 	// bridgeAt is when the followers may next be asked to take over for a cut link.
 	bridgeAt time.Duration
 }
@@ -138,15 +146,15 @@ func (l *leader) fitToLead(m *member, progress tracker.Progress) bool {
 }
 
 // bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
-// stay, then those with a sound disk, then warm ones, and under load then those that run fewer calls.
+// stay, then those with a sound disk or at least with the room that this one lacks, then warm ones, and under load then those that run fewer calls.
 func (l *leader) bestSuccessor() (best uint64) {
 	g := l.g
 	bestScore, busy := 0, g.n.load.CellBusy()
 	l.eachFollower(func(m *member, progress tracker.Progress) {
-		score := 1 + g.n.loop.Rand.IntN(1000) + 1e5*(4*bit(g.wants(m.Node))+2*bit(m.soundDisk())+
+		score := 1 + g.n.loop.Rand.IntN(1000) + 1e5*(8*bit(g.wants(m.Node))+4*bit(m.soundDisk())+2*bit(g.n.space.Full() && m.roomy())+
 			bit(!m.peer.Says(wire.FlagSaturated|wire.FlagCold)))
 		switch {
-		case busy && m.Replica == l.heir && g.n.wal.Failing():
+		case busy && m.Replica == l.heir && (g.n.wal.Failing() || g.n.Starved()):
 			// All busy groups leave in one tick, before any peer's figure has moved.
 			score += 3 * 30_000
 		case busy:
@@ -177,15 +185,52 @@ func (l *leader) considerTransfer() {
 			l.startTransfer(m.Replica)
 		}
 	}
-	// A leader with a full or slow disk holds up writes that the others could take.
-	if l.transfer.phase == noTransfer && (n.space.Full() || n.wal.Failing() && g.active()) {
-		m := g.members.find(l.bestSuccessor())
-		better := m != nil && m.soundDisk() && n.wal.OutdoneBy(m.peer.Says, m.peer.SyncedAt())
-		// One that is about to be demoted would hand the group straight back.
-		if better && (g.wants(m.Node) || !g.surplus()) {
+	if l.transfer.phase == noTransfer && n.Starved() && g.active() {
+		if m := g.members.find(l.bestSuccessor()); m != nil && m.soundDisk() && (g.wants(m.Node) || !g.surplus()) {
 			l.startTransfer(m.Replica)
+			l.transfer.optional = true
 		}
 	}
+	if l.transfer.phase == noTransfer {
+		l.leaveDisk()
+	}
+}
+
+// leaveDisk starts a transfer if a full or slow disk holds up writes that the others could take.
+func (l *leader) leaveDisk() {
+	g, n := l.g, l.g.n
+	slow, roomAt := n.wal.Failing() && g.active(), l.transfer.roomAt
+	if l.transfer.roomAt = 0; !slow && !n.space.Full() {
+		return
+	}
+	m := g.members.find(l.bestSuccessor())
+	// A full one refuses them, so even a slow disk is better. The group would sleep through that disk's recovery.
+	takesWrites := m != nil && (m.soundDisk() || n.space.Full() && m.roomy() && m.logging())
+	better := takesWrites && n.wal.OutdoneBy(m.peer.Says, m.peer.SyncedAt())
+	// One that is about to be demoted would hand the group straight back.
+	if !better || !g.wants(m.Node) && g.surplus() {
+		return
+	}
+	if !slow {
+		l.transfer.roomAt = cmp.Or(roomAt, g.now())
+		if g.now()-l.transfer.roomAt < l.roomMustLast(m) {
+			g.sched.remind(ampleRoomLasts)
+			return
+		}
+	}
+	l.startTransfer(m.Replica)
+}
+
+// roomMustLast returns for how long a successor must have had room while this disk had none. The disks of a cell fill
+// together and are given room together, and whichever was last to fill or first to notice would get every leader.
+func (l *leader) roomMustLast(successor *member) time.Duration {
+	g := l.g
+	ample := space.RoomBehind(successor.peer.Usage().Credit) >= g.n.limits.Reserve
+	othersSuffice := g.members.quorum(func(m *member) bool { return m.peer != nil && m.roomy() })
+	if ample && (othersSuffice || g.n.space.Level() == space.Exhausted) {
+		return ampleRoomLasts
+	}
+	return scantRoomLasts
 }
 
 // tickTransfer moves a transfer of leadership along, and reports whether one is under way.
@@ -216,7 +261,7 @@ func (l *leader) tickTransfer() bool {
 	}
 	l.endProposer()
 	t.phase = begun
-	g.raft.TransferLeader(t.successor)
+	g.loadRaft().TransferLeader(t.successor)
 	g.sched.touch()
 	return true
 }

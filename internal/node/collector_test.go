@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/machine"
 )
@@ -24,9 +25,17 @@ func TestACollectionOnOneProcessorGivesTheOthersBack(t *testing.T) {
 
 func TestACollectionBeginsBeforeGoWouldBeginIt(t *testing.T) {
 	for room := int64(8 << 20); room <= maxRoom; room += 8 << 20 {
-		earliest := min(max(room-runway, room*70/100), room*95/100)
-		if at := collectAfter(room); at > earliest || at < room*2/3 {
-			t.Errorf("after %d of %d bytes", at, room)
+		for used, slack := int64(0), int64(0); ; used += room / 100 {
+			if used >= (room+slack)*earliest/100 || used > room {
+				t.Fatalf("none had begun after %d of %d bytes", used, room)
+			}
+			if used > collectAfter(room, slack) {
+				if used < room*2/3 {
+					t.Errorf("one began after %d of %d bytes", used, room)
+				}
+				break
+			}
+			slack = slackFor(used, room)
 		}
 	}
 }
@@ -51,5 +60,22 @@ func TestTheRuntimesOverheadNeverTakesAllRoomFromGarbage(t *testing.T) {
 	}
 	if overhead := runtimeOverhead(); overhead <= 0 || overhead > 1<<30 {
 		t.Errorf("the overhead is %d bytes", overhead)
+	}
+}
+
+func TestANodeThatWorksIsNotIdleHoweverLittleItAllocates(t *testing.T) {
+	for _, c := range []struct {
+		allocated       int64
+		worked, elapsed time.Duration
+		idle            bool
+	}{
+		{1 << 20, 20 * time.Millisecond, time.Second, true},
+		{1 << 20, 800 * time.Millisecond, time.Second, false},
+		{0, 80 * time.Millisecond, 100 * time.Millisecond, false},
+		{8 << 20, 20 * time.Millisecond, time.Second, false},
+	} {
+		if isIdle(c.allocated, c.worked, c.elapsed) != c.idle {
+			t.Errorf("%+v is judged otherwise", c)
+		}
 	}
 }

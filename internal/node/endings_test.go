@@ -22,7 +22,7 @@ import (
 type ending struct {
 	name string
 	ttl  time.Duration // an hour if zero
-	// make returns the tokens that can end so. If it is nil, they are an admin's and the database's own.
+	// make returns the tokens that can end so. If it is nil, they are an admin's, a service's and the database's own.
 	make func(*trial) []holder
 	end  func(*trial)
 	// byEpoch says that only the database's leader can tell, so other nodes let a request begin.
@@ -39,7 +39,7 @@ var endings = []ending{
 		make: func(r *trial) []holder {
 			r.amend(func(t *topology.Topology) { t.Revoked = t.Revoked.Of("former") })
 			r.issuer = "former"
-			return r.both()
+			return r.everyone()
 		},
 		end: func(r *trial) { r.amend(func(t *topology.Topology) { t.Revoked.Clusters = nil }) },
 	},
@@ -108,8 +108,10 @@ func (r *trial) tenant() []holder {
 	return []holder{{r.sign(auth.Claims{Database: r.database, Epoch: r.epoch, Cluster: r.issuer}, r.ttl), false}}
 }
 
-func (r *trial) both() []holder {
-	return append(r.tenant(), holder{r.sign(auth.Claims{Admin: true, Cluster: r.issuer}, r.ttl), true})
+func (r *trial) everyone() []holder {
+	service := auth.Claims{Scope: auth.SQL, Match: "firm*,new-*", NoDDL: true, Cluster: r.issuer}
+	return append(r.tenant(),
+		holder{r.sign(auth.Claims{Admin: true, Cluster: r.issuer}, r.ttl), true}, holder{r.sign(service, r.ttl), false})
 }
 
 func (r *trial) revoke(part func(id string) string) {
@@ -127,7 +129,7 @@ func (r *trial) run(ways []way) (undecided error) {
 	r.ctx = ctx
 	signed := time.Now()
 	if r.make == nil {
-		r.make = (*trial).both
+		r.make = (*trial).everyone
 	}
 	r.holders = r.make(r)
 	r.made = time.Now()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/memory"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -22,18 +23,26 @@ const (
 	busyRoom, busyGrowth = 128 << 20, 400
 	// leastRoom is for garbage when there is none to spare.
 	leastRoom = 64 << 20
-	// maxSpare is what the arena may keep of the memory that has been freed.
-	maxSpare = 96 << 20
+
+	// A busy CPU fills a slab of the arena in about 100 ms.
+	slabsAheadPerCPU = 2
 
 	memoryPeriod = time.Second
 	// Nobody is refused for long by a measurement that is older than this.
 	measureAfter = 3 * time.Second
-	// A node that allocates less than this in a period is idle.
-	idleAllocation = 4 << 20
+	// A node is idle while it allocates less than idleAllocation in a period, and uses less than idleCPU of one. A busy
+	// one may leave as little garbage.
+	idleAllocation, idleCPU = 4 << 20, memoryPeriod / 4
 	// An idle node gives memory back after idleAfter, and again after four and sixteen times as
 	// long, since its databases close only gradually.
 	idleAfter, idleUntil = 4 * time.Second, 2 * time.Minute
 )
+
+// isIdle takes the bytes that a node has allocated in some time, and the processor time that it has used.
+func isIdle(allocated int64, worked, elapsed time.Duration) bool {
+	periods := elapsed.Seconds() / memoryPeriod.Seconds()
+	return float64(allocated) <= idleAllocation*periods && float64(worked) <= float64(idleCPU)*periods
+}
 
 // neededRoom is the garbage that a busy node gets even beyond its usual size, as far as the account's ceiling allows.
 // Marking costs as much however little it frees, so with less an overloaded node would do little else.
@@ -99,39 +108,43 @@ func governMemory(ctx context.Context) {
 	ticker, collected := time.NewTicker(memoryPeriod), make(chan struct{}, 1)
 	defer ticker.Stop()
 	afterCollections(ctx, collected)
+	var heap collector
 	if paces && machine.CPUs() <= 1 {
-		go collectGently(ctx)
+		go heap.collectGently(ctx)
 	}
 	var allocated, cycles uint64
 	var ceiling int64
 	arena := machine.Account.Arena()
-	var idle, measured time.Duration
+	if machine.ManyCPUs() {
+		arena.MapAhead(slabsAheadPerCPU * int(machine.CPUs()))
+	}
+	var idle, measured, worked time.Duration
 	growth, releaseAt := 0, idleAfter
 	for ticked := true; ; {
 		runtimemetrics.Read(samples)
 		live, stacks := int64(max(samples[0].Value.Uint64(), 1<<20)), int64(samples[2].Value.Uint64())
-		if arena.Spare() > maxSpare {
-			arena.Trim()
-		}
-		inSQLite, inArena := sqlite.MemoryInUse(), arena.InUse()+arena.Spare()
+		arena.TrimTo(memory.BudgetOf(machine.Memory()).Spare)
+		inSQLite, inArena := sqlite.MemoryInUse(), max(arena.InUse()-machine.Account.Kept(), 0)
 		// What is live is known only of the last collection, and the other entries move on.
 		if cycle := samples[3].Value.Uint64(); cycle != cycles {
 			cycles, measured = cycle, 0
-			machine.Account.Measured(live + stacks + inSQLite + arena.InUse())
+			machine.Account.Measured(live + stacks + inSQLite + inArena)
 		}
-		if next := ceilingFor(live+stacks, runtimeOverhead(), inArena+inSQLite); next != ceiling && limits {
+		next := ceilingFor(live+stacks, runtimeOverhead(), inArena+inSQLite)
+		if machine.Account.SetHeap(next, inArena+inSQLite); next != ceiling && limits {
 			ceiling = next
-			debug.SetMemoryLimit(ceiling)
+			heap.setLimit(ceiling)
 		}
 		if ticked {
 			if next := growthFor(live, inArena+inSQLite, idle > 0); next != growth && paces {
 				growth = next
-				debug.SetGCPercent(growth)
+				heap.setGrowth(growth)
 			}
-			if idle += memoryPeriod; samples[1].Value.Uint64()-allocated > idleAllocation {
+			now := machine.CPUTime()
+			if idle += memoryPeriod; !isIdle(int64(samples[1].Value.Uint64()-allocated), now-worked, memoryPeriod) {
 				idle, releaseAt = 0, idleAfter
 			}
-			allocated, measured = samples[1].Value.Uint64(), measured+memoryPeriod
+			allocated, worked, measured = samples[1].Value.Uint64(), now, measured+memoryPeriod
 			if idle >= releaseAt && releaseAt < idleUntil && paces {
 				releaseAt *= 4
 				debug.FreeOSMemory()
@@ -147,6 +160,9 @@ func governMemory(ctx context.Context) {
 		case <-ticker.C:
 			ticked = true
 		case <-collected:
+			ticked = false
+		case <-machine.Account.Crowded():
+			machine.Account.Uncrowd()
 			ticked = false
 		case <-sqlite.Grown:
 			ticked = false

@@ -28,7 +28,7 @@ func newRegistry(fs *disk.Counted) *prometheus.Registry {
 		counter("flotilla_disk_written_bytes_total", "Bytes written to any file.", fs.BytesWritten),
 		counter("flotilla_log_lines_dropped_total", "Log lines that nothing read.", logging.Dropped),
 	)
-	for i, entry := range []string{"lent", "pending", "rest"} {
+	for i, entry := range []string{"lent", "pending", "rest", "kept", "cache"} {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "flotilla_memory_bytes", Help: "The entries of the node's account of memory.",
 			ConstLabels: prometheus.Labels{"entry": entry},

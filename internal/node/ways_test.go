@@ -49,10 +49,14 @@ func (u *use) String() string {
 func waysIn(administration []string) []way {
 	ways := []way{
 		{"an open socket", openSocket}, {"a new socket", newSocket}, {"an open stream", openStream}, {"a key's result", keysResult},
+		{"the nodes' addresses", addresses},
 	}
 	routes := []endpoint{
 		{"POST /db/{database}/v2/pipeline", pipeline},
 		{"POST /db/{database}/v3/pipeline", pipeline},
+		{"POST /db/{database}/", `{"statements":["SELECT * FROM t"]}`},
+		{"POST /db/{database}/v1/execute", readAll},
+		{"POST /db/{database}/v1/batch", `{"batch":{"steps":[` + readAll + `]}}`},
 		{"POST /db/{database}/v3/cursor", `{"batch":{"steps":[` + readAll + `]}}`},
 	}
 	for _, r := range routes {
@@ -191,6 +195,12 @@ func keysResult(u *use) error {
 	insert := "INSERT INTO t VALUES ('" + confidential + "') RETURNING v"
 	r := endpoint{"POST /db/{database}/v2/pipeline", strings.Replace(pipeline, "SELECT * FROM t", insert, 1)}
 	return r.twice("Idempotency-Key: " + auth.IDOf(u.token) + "\r\n" + r.sized())(u)
+}
+
+func addresses(u *use) error {
+	ask := func() string { return u.send("GET /db/{database}/nodes", "\r\n").reply() }
+	u.goOn = func() error { return expect(ask(), unauthorized) }
+	return expect(ask(), `"`+u.HTTP+`"`)
 }
 
 func openStream(u *use) error {

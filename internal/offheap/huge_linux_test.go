@@ -30,7 +30,7 @@ func inHugePages(t *testing.T, allocations [][]byte) (count int) {
 }
 
 func TestSurvivorsKeepNoHugePages(t *testing.T) {
-	a := &Arena{mapped: true}
+	a := &Arena{mapped: true, maxEmpty: 8 * slabSize}
 	var survivors, others [][]byte
 	for i := range 10_000 {
 		b := a.Alloc(4160)

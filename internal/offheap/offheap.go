@@ -18,15 +18,20 @@ const MinSize, MaxSize = 512, 64 << 10
 type Arena struct {
 	mapped       bool // or else it is checked
 	inUse, spare atomic.Int64
+	// maxEmpty bounds the slabs that are kept for reuse. A new one costs a fault, and the clearing of all of it.
+	maxEmpty int64
 
 	mu      sync.Mutex
 	classes []*class
 	empty   []*slab
 	checker checker
+	ahead   int  // see [Arena.MapAhead]
+	mapping bool // a goroutine is doing so
 }
 
 // NewArena returns one that maps its memory. The race detector would not see that, so gets a checked one.
-func NewArena() *Arena { return &Arena{mapped: !raceDetector} }
+// It keeps up to so many bytes of mappings that have become empty.
+func NewArena(maxEmpty int64) *Arena { return &Arena{mapped: !raceDetector, maxEmpty: maxEmpty} }
 
 // Alloc returns so many bytes, whose content is arbitrary. Like Go's heap, it panics if there are none.
 func (a *Arena) Alloc(size int) []byte {

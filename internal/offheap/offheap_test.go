@@ -5,12 +5,13 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 )
 
 func filled(b []byte, with byte) bool { return bytes.Count(b, []byte{with}) == len(b) }
 
 func TestAllocationsNeverOverlap(t *testing.T) {
-	for _, a := range []*Arena{{mapped: true}, Checked()} {
+	for _, a := range []*Arena{{mapped: true, maxEmpty: 8 * slabSize}, Checked()} {
 		var workers sync.WaitGroup
 		for seed := range uint64(4) {
 			workers.Go(func() {
@@ -43,7 +44,7 @@ func TestAllocationsNeverOverlap(t *testing.T) {
 }
 
 func TestAFewSurvivorsKeepLittleMemory(t *testing.T) {
-	a := &Arena{mapped: true}
+	a := &Arena{mapped: true, maxEmpty: 8 * slabSize}
 	var all [][]byte
 	for range 10_000 {
 		all = append(all, append(a.Alloc(4160)[:0], bytes.Repeat([]byte{1}, 4160)...))
@@ -63,6 +64,35 @@ func TestAFewSurvivorsKeepLittleMemory(t *testing.T) {
 	}
 }
 
+func TestSlabsAreMappedAheadOnlyWhileTheArenaGrows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &Arena{mapped: true, maxEmpty: 4 * slabSize}
+		a.MapAhead(100)
+		all := [][]byte{a.Alloc(MaxSize)}
+		if synctest.Wait(); a.Spare() != 0 {
+			t.Errorf("one allocation has left %d bytes spare", a.Spare())
+		}
+		for i := range 10 * slabSize / MaxSize {
+			all = append(all, append(a.Alloc(MaxSize)[:0], bytes.Repeat([]byte{byte(i)}, MaxSize)...))
+		}
+		if synctest.Wait(); len(a.empty) != 4 {
+			t.Errorf("%d slabs are ready, of the 4 that may be empty", len(a.empty))
+		}
+		for i, b := range all[1:] {
+			if !filled(b, byte(i)) {
+				t.Fatalf("allocation %d was overwritten", i)
+			}
+		}
+		for _, b := range all {
+			a.Free(b)
+		}
+		a.Trim()
+		if synctest.Wait(); a.InUse() != 0 || a.Spare() != 0 {
+			t.Errorf("%d bytes in use, and %d spare", a.InUse(), a.Spare())
+		}
+	})
+}
+
 func panics(f func()) (did bool) {
 	defer func() { did = recover() != nil }()
 	f()
@@ -70,7 +100,7 @@ func panics(f func()) (did bool) {
 }
 
 func TestASecondFreePanics(t *testing.T) {
-	for _, a := range []*Arena{{mapped: true}, Checked()} {
+	for _, a := range []*Arena{{mapped: true, maxEmpty: 8 * slabSize}, Checked()} {
 		b := a.Alloc(MinSize)
 		if a.Free(b); !panics(func() { a.Free(b) }) {
 			t.Errorf("mapped: %v", a.mapped)

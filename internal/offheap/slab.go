@@ -13,8 +13,6 @@ import (
 const (
 	slabSize   = 2 << 20 // a huge page, and aligned like one
 	headerSize = 1 << 10
-	// maxEmpty slabs are kept for reuse. A new one costs a fault, and the clearing of all of it.
-	maxEmpty = 8
 
 	freedTwice = "offheap: memory was freed twice"
 )
@@ -22,7 +20,9 @@ const (
 // A slab is the header of a mapping, whose rest is slots of one size.
 type slab struct {
 	size, slots int
-	used, peak  int // peak is the most that were used since its free pages last went back
+	used, peak  int  // peak is the most that were used since its free pages last went back
+	trimmed     bool // and so in small pages
+	huge        bool // the kernel has been asked for a huge page, and not for small ones since
 	taken       [slabSize / MinSize / 64]uint64
 }
 
@@ -65,6 +65,10 @@ func (a *Arena) take(size int) []byte {
 	}
 	if s.used == s.slots {
 		c.partial, c.grown = c.partial[:last], true
+		if s.trimmed {
+			s.trimmed, s.huge = false, true
+			adviseHuge(s.memory(), true) // and the kernel joins its pages in time
+		}
 	}
 	return s.memory()[headerSize+slot*size:][:size:size]
 }
@@ -88,7 +92,7 @@ func (a *Arena) giveBack(b []byte) {
 	case 0:
 		c := a.classOf(s.size)
 		c.partial = slices.DeleteFunc(c.partial, func(other *slab) bool { return other == s })
-		if a.empty = append(a.empty, s); len(a.empty) > maxEmpty {
+		if a.empty = append(a.empty, s); int64(len(a.empty))*slabSize > a.maxEmpty {
 			unmap(a.takeEmpty().memory())
 		}
 	}
@@ -102,12 +106,22 @@ func (a *Arena) takeEmpty() *slab {
 }
 
 func (a *Arena) newSlab(c *class) (s *slab) {
+	var resident int
+	var huge bool // a new mapping's header must not be read before the advice
 	if len(a.empty) > 0 {
 		s = a.takeEmpty()
-	} else if s = mapSlab(); c.grown {
-		adviseHuge(s.memory(), true)
+		resident, huge = s.peak*s.size, s.huge
+	} else {
+		s = mapSlab()
 	}
-	*s = slab{size: c.size, slots: (slabSize - headerSize) / c.size, peak: s.peak * s.size / c.size}
+	if c.grown {
+		if !huge { // also if it has been trimmed
+			adviseHuge(s.memory(), true)
+		}
+		huge = true
+		a.replenish()
+	}
+	*s = slab{size: c.size, slots: (slabSize - headerSize) / c.size, peak: resident / c.size, huge: huge}
 	a.spare.Add(int64(s.peak * s.size))
 	return s
 }
@@ -130,9 +144,12 @@ func unmap(b []byte) {
 }
 
 // Trim gives the kernel the pages that hold nothing. That splits the huge pages which they are part of.
-func (a *Arena) Trim() {
+func (a *Arena) Trim() { a.TrimTo(0) }
+
+// TrimTo is Trim that stops once no more than so many bytes are spare. Empty slabs go first.
+func (a *Arena) TrimTo(spare int64) {
 	// The lock is held for one slab at a time, and what is freed meanwhile may stay.
-	for left := a.Spare(); left > 0; {
+	for left := a.Spare() - spare; left > 0; {
 		trimmed := a.trimOne()
 		if left -= trimmed; trimmed == 0 {
 			return
@@ -161,6 +178,7 @@ func (a *Arena) trimOne() (bytes int64) {
 }
 
 func (s *slab) trim() {
+	s.trimmed, s.huge = true, false
 	adviseHuge(s.memory(), false) // or the kernel would fill the holes again
 	page := os.Getpagesize()
 	for slot := 0; slot < s.slots; slot++ {

@@ -23,6 +23,7 @@ type checkpoint struct {
 	// These are set once it is open. hot has no file if no block is hot.
 	*manifest
 	data, hot source
+	cached    bool // its hot file was left in the page cache
 
 	place, dataPlace place // of the hot file, and of name.db
 	copiers          int   // the snapshots for copying that read it; guarded by holdings.mu

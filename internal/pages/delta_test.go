@@ -84,6 +84,53 @@ func TestRecordsOfRandomEdits(t *testing.T) {
 	}
 }
 
+func TestCommonEndsOfEveryLength(t *testing.T) {
+	a := randomBlocks(1)[:70]
+	for size := range len(a) {
+		for differs := range size + 1 {
+			b := slices.Clone(a)
+			b[differs]++
+			suffix := size - 1 - differs
+			if differs == size {
+				suffix = size
+			}
+			for _, common := range [][2]func(a, b []byte) int{{commonPrefix, commonSuffix}, {commonPrefixByWords, commonSuffixByWords}} {
+				if p, s := common[0](a, b[:size]), common[1](a[:size], append([]byte{0}, b[:size]...)); p != differs || s != suffix {
+					t.Fatalf("of %d bytes that differ at %d, %d are alike before and %d after", size, differs, p, s)
+				}
+			}
+		}
+	}
+}
+
+func TestShortVarintsAreVarints(t *testing.T) {
+	for v := range 1 << 16 {
+		if got, n := shortUvarint(v); !slices.Equal(le.AppendUint64(nil, got)[:n], binary.AppendUvarint(nil, uint64(v))) {
+			t.Fatalf("%d became %d bytes of %x", v, n, got)
+		}
+	}
+}
+
+// Encoders are shared by all databases, and the simulator replays from a seed.
+func TestEarlierDeltasDoNotChangeARecord(t *testing.T) {
+	from := (*[blockSize]byte)(randomBlocks(1))
+	rewritten, duplicated := (*[blockSize]byte)(slices.Concat(from[2048:], from[:2048])), *from
+	copy(duplicated[:], from[2048:3072])
+	encode := func(e *encoder, to *[blockSize]byte) []byte {
+		e.add(0, 42, from, to)
+		e.findMoves()
+		records, _ := e.appendRecords(nil, 0)
+		return records
+	}
+	used := new(encoder)
+	if moved := encode(used, rewritten); len(moved) > 30 {
+		t.Errorf("two halves that changed places took %d bytes", len(moved))
+	}
+	if !slices.Equal(encode(used, &duplicated), encode(new(encoder), &duplicated)) {
+		t.Error("the records differ")
+	}
+}
+
 func TestPlansSortByBlockAndThenByLogOrder(t *testing.T) {
 	rng := newRand()
 	var p plan

@@ -36,8 +36,8 @@ func isZero(w uint64) uint64 { return (w|-w)>>63 ^ 1 }
 
 func word(b *[blockSize]byte, i int) uint64 { return le.Uint64(b[8*i : 8*i+8]) }
 
-// commonPrefix returns how many bytes two slices begin with alike.
-func commonPrefix(a, b []byte) (n int) {
+// commonPrefixByWords is commonPrefix for any processor.
+func commonPrefixByWords(a, b []byte) (n int) {
 	for ; n+8 <= len(a) && n+8 <= len(b); n += 8 {
 		if x := le.Uint64(a[n:]) ^ le.Uint64(b[n:]); x != 0 {
 			return n + bits.TrailingZeros64(x)/8
@@ -49,8 +49,7 @@ func commonPrefix(a, b []byte) (n int) {
 	return n
 }
 
-// commonSuffix is the same from their ends.
-func commonSuffix(a, b []byte) (n int) {
+func commonSuffixByWords(a, b []byte) (n int) {
 	for ; n+8 <= len(a) && n+8 <= len(b); n += 8 {
 		if x := le.Uint64(a[len(a)-n-8:]) ^ le.Uint64(b[len(b)-n-8:]); x != 0 {
 			return n + bits.LeadingZeros64(x)/8

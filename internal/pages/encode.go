@@ -13,8 +13,17 @@ type runWriter struct {
 }
 
 func (w *runWriter) begin(at, length, kind int) {
-	w.out = binary.AppendUvarint(binary.AppendUvarint(w.out, uint64(at-w.done)), uint64(length<<2|kind))
+	skipped, n := shortUvarint(at - w.done)
+	code, m := shortUvarint(length<<2 | kind)
+	w.out = le.AppendUint64(w.out, skipped|code<<(8*n))[:len(w.out)+n+m]
 	w.done = at + length
+}
+
+// shortUvarint returns the bytes of a varint below 1<<21, and their number. It has no branch, since
+// the processor could not predict one.
+func shortUvarint(v int) (uint64, int) {
+	second, third := uint64(1<<7-1-v)>>63, uint64(1<<14-1-v)>>63
+	return uint64(v&0x7f|v<<1&0x7f00|v<<2&0x7f0000) | second<<7 | third<<15, int(1 + second + third)
 }
 
 func (w *runWriter) literal(now *[blockSize]byte, start, end int) {
@@ -35,9 +44,9 @@ func (w *runWriter) copyFrom(no int64, at, length, from int) {
 }
 
 // diff finds what has changed word by word, and trims the ends to the byte. It is quick, and is all
-// that a block needs which has gained or lost a few rows.
-func (w *runWriter) diff(old, now *[blockSize]byte) {
-	var same, zero, changed, endsZeros, endsBytes wordSet
+// that a block needs which has gained or lost a few rows. It leaves the words that differ in changed.
+func (w *runWriter) diff(old, now *[blockSize]byte, changed *wordSet) {
+	var same, zero, endsZeros, endsBytes wordSet
 	compare(old, now, &same, &zero)
 	for k := range same {
 		changed[k], endsZeros[k], endsBytes[k] = ^same[k], ^zero[k], same[k]|zero[k]
@@ -63,8 +72,12 @@ const minShifted = 12
 
 // shifted writes a stretch of changed bytes, as a copy as far as its end has only been shifted.
 func (w *runWriter) shifted(old, now *[blockSize]byte, start, end int) {
+	if end-start < minShifted {
+		w.literal(now, start, end)
+		return
+	}
 	for _, shift := range shifts {
-		if end-start < minShifted || end+shift < minShifted || end+shift > blockSize ||
+		if end+shift < minShifted || end+shift > blockSize ||
 			le.Uint64(now[end-8:]) != le.Uint64(old[end+shift-8:]) {
 			continue
 		}
@@ -82,6 +95,7 @@ type edit struct {
 	no       int64
 	hash     uint64
 	old, now *[blockSize]byte
+	changed  wordSet
 	// Its runs are encoder.runs[start:end].
 	start, end int
 	copies     bool
@@ -94,11 +108,13 @@ type edit struct {
 const (
 	// Edits whose diff takes more than searchAbove bytes are searched for bytes that have moved among them.
 	searchAbove = 256
+	// A block that has lost no more than minLost words has only been added to.
+	minLost = 6
 	// minForeign is the least that is copied from another block, which ties the two together.
 	minForeign = 16
-	// dictionaryStride is the distance between the words of a block that can be found.
-	dictionaryStride = 8
-	dictionaryBits   = 12
+	// everyOther selects the words that can be found. All of them would make deltas 1% smaller.
+	everyOther     = 0x5555555555555555
+	dictionaryBits = 12
 	// A slot has the number of a word among the sources' blocks, and above placeBits more bits of its hash.
 	placeBits = 15
 )
@@ -107,7 +123,7 @@ const (
 type encoder struct {
 	edits []edit
 	runs  []byte
-	// sources are the edits whose old blocks are in the dictionary. That gives, for the hash of a word,
+	// sources are the edits whose lost words are in the dictionary. That gives, for the hash of a word,
 	// a position among them and an offset. Slots left from earlier deltas are harmless.
 	sources    []*edit
 	dictionary [1 << dictionaryBits]uint32
@@ -115,9 +131,10 @@ type encoder struct {
 
 func (e *encoder) add(no int64, hash uint64, old, now *[blockSize]byte) {
 	w := runWriter{out: e.runs}
-	w.diff(old, now)
-	e.edits = append(e.edits, edit{no: no, hash: hash, old: old, now: now, start: len(e.runs), end: len(w.out), copies: w.copies})
-	e.runs = w.out
+	e.edits = append(e.edits, edit{no: no, hash: hash, old: old, now: now, start: len(e.runs)})
+	d := &e.edits[len(e.edits)-1]
+	w.diff(old, now, &d.changed)
+	d.end, d.copies, e.runs = len(w.out), w.copies, w.out
 }
 
 // addWhole is for a block whose old image is not known.
@@ -143,7 +160,7 @@ func (e *encoder) candidate(d *edit, at, literal int) (int, int) {
 		next := le.Uint64(now[at : at+8])
 		slot, tag := e.slot(next)
 		if place := *slot ^ tag; place < 1<<placeBits || next == 0 || next == le.Uint64(old[at:at+8]) {
-			return at, int(place%(1<<placeBits)) * dictionaryStride
+			return at, int(place%(1<<placeBits)) * 8
 		}
 	}
 	return blockSize, 0
@@ -154,12 +171,20 @@ func stepAfter(unmatched int) int { return 1 + unmatched>>6<<1 }
 
 // findMoves encodes the large edits again, where copying makes them shorter.
 func (e *encoder) findMoves() {
+	var losers [256]bool // by the first byte, which tells the kinds of a B-tree's pages apart
 	for i := range e.edits {
-		if d := &e.edits[i]; d.end-d.start > searchAbove && len(e.sources) < maxExchanging {
-			e.addSource(d)
+		d := &e.edits[i]
+		if d.end-d.start <= searchAbove || len(e.sources) == maxExchanging {
+			continue
+		}
+		if e.addSource(d) > minLost {
+			losers[d.old[0]], losers[d.now[0]] = true, true
 		}
 	}
 	for own, d := range e.sources {
+		if !losers[d.now[0]] {
+			continue
+		}
 		w := runWriter{out: e.runs}
 		used := e.search(&w, d) &^ (1 << own)
 		if len(w.out)-len(e.runs) >= d.end-d.start {
@@ -172,16 +197,26 @@ func (e *encoder) findMoves() {
 	}
 }
 
-func (e *encoder) addSource(d *edit) {
+// addSource enters the words that a block has lost, since only those can have moved. It returns how many are not zero.
+func (e *encoder) addSource(d *edit) (lost int) {
 	d.exchange = uint8(len(e.sources))
-	if e.sources = append(e.sources, d); d.old == &zeros {
-		return
+	e.sources = append(e.sources, d)
+	old, first := d.old, uint32(d.exchange)*blockWords
+	for k, part := range &d.changed {
+		for part &= everyOther; part != 0; part &= part - 1 {
+			i := (64*k + bits.TrailingZeros64(part)) & (blockWords - 1)
+			w := word(old, i)
+			slot, tag := e.slot(w)
+			*slot = tag | (first + uint32(i))
+			lost += int(1 - isZero(w))
+		}
 	}
-	old, first := d.old, uint32(d.exchange)*blockSize
-	for at := 0; at <= blockSize-8; at += dictionaryStride {
-		slot, tag := e.slot(le.Uint64(old[at : at+8]))
-		*slot = tag | (first+uint32(at))/dictionaryStride
-	}
+	return lost
+}
+
+// offers reports whether addSource has entered a word, with that value.
+func (d *edit) offers(i int, value uint64) bool {
+	return d.changed[i/64]&everyOther>>(i%64)&1 != 0 && word(d.old, i) == value
 }
 
 // root returns the edit that gives its number to another's exchange.
@@ -225,7 +260,7 @@ func (e *encoder) search(w *runWriter, d *edit) (used uint64) {
 			continue
 		}
 		source, from := found/blockSize, found%blockSize
-		if source < len(e.sources) && next == le.Uint64(e.sources[source].old[from:]) {
+		if source < len(e.sources) && e.sources[source].offers(from/8, next) {
 			s := e.sources[source]
 			back := commonSuffix(now[literal:at], s.old[:from])
 			length := back + commonPrefix(now[at:], s.old[from:])

@@ -3,6 +3,7 @@ package pages
 import (
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/flotilla-db/flotilla/internal/offheap"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
@@ -58,7 +59,7 @@ func (fs *frames) get() (f *frame) {
 	fs.inUse++
 	fs.mu.Unlock()
 	if f == nil {
-		f = offheap.New[frame](fs.arena)
+		f = (*frame)(unsafe.Pointer(&fs.arena.Alloc(int(unsafe.Sizeof(*f)))[0])) // which, unlike New, does not clear it
 	}
 	f.refs.Store(1)
 	return f

@@ -34,7 +34,9 @@ type Head struct {
 	// inherited is the deltas that were pending when it opened. They are replayed for each block
 	// that is read, so that a new leader need not wait for a checkpoint.
 	inherited queue
-	replay    *replay // of those, made on first use unless the store stood by
+	replay    *replay // of those, made on first use
+	// standby takes their place at the first use, if the store stood by: see standby.go.
+	standby *standby
 
 	mark      uint64 // numbers the spans that Undo can drop
 	marked    extent
@@ -67,7 +69,9 @@ func (s *Store) Head() *Head {
 	}
 	h.init(s)
 	s.head, h.inherited = h, s.pending.clone()
-	h.replay, s.standby = s.standby, nil
+	if h.standby, s.standby = s.standby, nil; h.standby != nil {
+		h.standby.ended.Store(true)
+	}
 	h.size, h.marked.size = h.sealed.Size, h.sealed.Size
 	return h
 }
@@ -100,6 +104,7 @@ func (h *Head) unlock() {
 func (h *Head) reap() {
 	if h.closed.Load() && h.mu.TryLock() {
 		h.forgetReplay()
+		h.standby.end()
 		h.inherited.release()
 		h.forgetUndo()
 		if h.loans.active == 0 {
@@ -279,6 +284,9 @@ func (h *Head) erase(no int64) error {
 	if err := h.charge(maxZeroRecord); err != nil {
 		return err
 	}
+	if h.standby != nil {
+		h.succeed()
+	}
 	b := h.blocks.get(no)
 	if b == nil {
 		c, err := h.open()
@@ -321,6 +329,10 @@ func (h *Head) load(no int64) (*block, error) {
 		h.refresh(b)
 		return b, nil
 	}
+	if h.standby != nil {
+		h.succeed()
+		return h.load(no)
+	}
 	if no >= blocksIn(h.sealed.Size) {
 		return nil, nil
 	}
@@ -356,7 +368,12 @@ func (h *Head) fetch(no int64, data *[blockSize]byte) (uint64, error) {
 		}
 		return h.await(func() error {
 			from.fetchRegion(off)
-			return c.read(no, block, func(_ int64, _ *source, _ int64, read func() error) error { return read() })
+			note := from.noteHit
+			defer func() { note() }()
+			return c.read(no, block, func(_ int64, _ *source, _ int64, read func() error) error {
+				note = from.noteMiss
+				return read()
+			})
 		})
 	})
 }
@@ -384,16 +401,15 @@ func (h *Head) open() (*checkpoint, error) {
 	s.mu.Lock()
 	c, base := h.pool.hold(s), s.base
 	s.mu.Unlock()
+	if !c.isOpen.Load() && h.beforeWaiting != nil { // its folder and its manifest may have left the cache
+		h.beforeWaiting()
+	}
 	err := c.open()
 	if err == nil && (h.replay == nil || h.replay.from != c.index) {
 		h.forgetReplay()
 		r := new(replay)
 		if err = r.start(c, base, h.inheritedAfter(base)); err == nil {
 			h.replay = r
-		}
-	} else if err == nil && h.replay.to.Index < h.inherited.last {
-		if err = h.replay.extend(c, &h.inherited); err != nil {
-			h.forgetReplay()
 		}
 	}
 	if err != nil {

@@ -1,6 +1,10 @@
 package pages
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/flotilla-db/flotilla/internal/prefetch"
+)
 
 // A head lends its frames to its writer, as a sqlite.Lender. While the two share a frame, nobody changes it
 // and no snapshot pins it. Before the writer changes it the head takes a copy, and the frame is then the loan's
@@ -25,6 +29,9 @@ type loan struct {
 func (h *Head) Lend(slot int, no int64) *[blockSize]byte {
 	defer h.unlock()
 	open := h.lock()
+	if h.blocks.len > 0 {
+		prefetch.Value(h.blocks.bucket(no)) // which arrives together with the block of the loan that ends
+	}
 	if h.endLoan(slot); !open || (no+1)*blockSize > h.size {
 		return nil
 	}
@@ -51,16 +58,24 @@ func (h *Head) Unshare(slot int) *[blockSize]byte {
 }
 
 // Adopt implements sqlite.Lender. It is like WriteAt.
-func (h *Head) Adopt(slot int, no int64) error {
-	if err := h.cover(blockSize); err != nil {
+func (h *Head) Adopt(slots uint64, numbers *[maxLoans]uint32) (err error) {
+	if err := h.cover(bits.OnesCount64(slots) * blockSize); err != nil {
 		return err
 	}
 	defer h.unlock()
 	if !h.lock() {
 		return ErrClosed
-	} else if h.loans.private&(1<<slot) == 0 {
+	} else if slots&^h.loans.private != 0 {
 		panic("pages: a shared frame was written")
 	}
+	for ; slots != 0 && err == nil; slots &= slots - 1 {
+		slot := bits.TrailingZeros64(slots)
+		err = h.adopt(slot, int64(numbers[slot]-1))
+	}
+	return err
+}
+
+func (h *Head) adopt(slot int, no int64) error {
 	l := h.loans.of[slot]
 	b, err := l.block, h.grow((no+1)*blockSize)
 	if err == nil && (b == nil || b.no != no) {

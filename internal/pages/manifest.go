@@ -90,6 +90,15 @@ func (m *manifest) stale(logged Position) bool {
 	return m.index <= logged.Index && m.version != logged.Version
 }
 
+// sumBelow returns the sum that it would have without the blocks from a number on.
+func (m *manifest) sumBelow(end int64) uint64 {
+	sum := m.version.Sum
+	for no := end; no < m.blocks(); no++ {
+		sum ^= m.hashes[no]
+	}
+	return sum
+}
+
 func (m *manifest) addsUp() bool {
 	var sum uint64
 	for _, hash := range m.hashes {

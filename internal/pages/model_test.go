@@ -71,7 +71,12 @@ func newModel(t *testing.T, seed uint64) *model {
 	for i := range m.replicas {
 		r := &replica{mem: disk.NewMem(m.rng)}
 		r.flaky = &flakyFS{FS: r.mem, rng: m.rng}
-		r.pool = NewPool(r.flaky, Options{MaxCacheBytes: 1, MaxOldImages: []int{0, 1, 2, 3, 4, 8}[seed%6]})
+		r.pool = NewPool(r.flaky, Options{
+			MaxCacheBytes: 1, MaxOldImages: []int{0, 1, 2, 3, 4, 8}[seed%6],
+			MaxGatherBytes: []int64{0, 0, 1, 16 * blockSize, 1}[seed%5], // with 1, deltas are replayed
+		})
+		r.pool.SetKeepRoom([]int64{1 << 30, 1 << 30, 1 << 30, 1 << 30, 1 << 30, 12 * blockSize, 0}[seed%7])
+		r.pool.RehearseWith(expectAll)
 		r.store = r.pool.Store("a/b", "t", Position{})
 		m.replicas[i] = r
 	}
@@ -81,7 +86,9 @@ func newModel(t *testing.T, seed uint64) *model {
 
 func (m *model) step() {
 	r := m.replicas[m.rng.IntN(2)]
-	switch n := m.rng.IntN(100); {
+	switch n := m.rng.IntN(112); {
+	case n >= 100:
+		m.keepingStep(r)
 	case n < 15:
 		m.write()
 	case n < 32:
@@ -102,7 +109,7 @@ func (m *model) step() {
 		m.commit(r, m.between(r.committed, uint64(len(m.deltas))))
 	case n < 78:
 		upTo := m.between(r.logged.Index, r.committed)
-		m.checkpoint(r, upTo, CacheAll)
+		m.checkpoint(r, upTo, m.caching())
 	case n < 81:
 		m.work(r, r.store.Fold)
 	case n < 84:
@@ -123,6 +130,63 @@ func (m *model) step() {
 		m.head.Prefetch()
 		m.checkRead(m.head, m.now)
 	}
+}
+
+// keepingStep does something to the blocks that are kept in memory.
+func (m *model) keepingStep(r *replica) {
+	switch n := m.rng.IntN(12); {
+	case n < 4:
+		_, err := r.store.StandBy(m.between(r.logged.Index, r.committed), m.caching())
+		must(m.t, err)
+	case n < 8:
+		m.checkpointCaptured()
+	case n < 9:
+		m.checkTakeOver()
+	case n < 10 && r.pool.keeping.heirsRoom() > 1<<20:
+		r.pool.RehearseWith(func(file *Rehearsal) { m.checkRead(file, m.images[file.standby.at.Index]) })
+		r.store.Rehearse()
+		r.pool.RehearseWith(expectAll)
+	case n < 11:
+		r.store.StandDown()
+	default:
+		r.store.Shed()
+	}
+}
+
+func (m *model) caching() Caching { return Caching(m.rng.IntN(int(CacheAll) + 1)) }
+
+// checkpointCaptured has the leader go on writing between a capture and its checkpoint.
+func (m *model) checkpointCaptured() {
+	leader, sealed := m.replicas[0], uint64(len(m.deltas))
+	leader.store.Capture(leader.committed)
+	for range m.rng.IntN(3) {
+		m.write()
+		m.move()
+		m.seal()
+	}
+	m.commit(leader, m.between(max(sealed, 1)-1, uint64(len(m.deltas))))
+	upTo := leader.committed
+	m.work(leader, func() (Outcome, error) {
+		out, err := leader.store.Checkpoint(upTo, m.caching())
+		if err == nil && (out.Index > upTo || !out.Partial && out.Version != versionOf(m.images[upTo])) {
+			m.t.Fatalf("Checkpoint(%d) = %v", upTo, out)
+		}
+		return out, err
+	})
+}
+
+// checkTakeOver has the follower lead for a moment, sometimes with a checkpoint before its first read.
+func (m *model) checkTakeOver() {
+	r := m.replicas[1]
+	head := r.store.Head()
+	defer head.Close()
+	if m.rng.IntN(4) == 0 {
+		m.checkpoint(r, m.between(r.logged.Index, r.committed), m.caching())
+	}
+	m.checkRead(head, m.images[r.committed])
+	snapshot := head.Pin()
+	defer snapshot.Close()
+	m.checkRead(snapshot, m.images[r.committed])
 }
 
 func (m *model) between(lo, hi uint64) uint64 { return lo + m.rng.Uint64N(hi-lo+1) }
@@ -180,6 +244,10 @@ func (m *model) reopenHead() {
 	m.closePins()
 	m.head.Close()
 	leader := m.replicas[0]
+	if m.rng.IntN(2) == 0 { // it has followed meanwhile, as the heir
+		_, err := leader.store.StandBy(leader.committed, m.caching())
+		must(m.t, err)
+	}
 	m.commit(leader, uint64(len(m.deltas)))
 	m.head, m.marked = leader.store.Head(), m.images[leader.committed]
 	m.now = slices.Clone(m.marked)
@@ -359,6 +427,11 @@ func (m *model) finish() {
 		r.pool.fs = r.mem
 		_, err := r.store.Checkpoint(r.committed, CacheAll)
 		must(m.t, err)
+		r.store.StandDown()
+		r.store.Shed()
+		if leaders, heirs := r.pool.Kept(); leaders != 0 || heirs != 0 || r.pool.gathered.Load() != 0 || r.store.holding.images.Load() != 0 {
+			m.t.Fatalf("%d and %d bytes are booked as kept, and %d images as pinned", leaders, heirs, r.store.holding.images.Load())
+		}
 		if r.pool.frames.inUse*blockSize != int(r.pool.cached.Load()) || r.pool.replayed.Load() != 0 ||
 			r.store.Footprint() != 0 {
 			m.t.Fatalf("%d frames in use after the last checkpoint", r.pool.frames.inUse)

@@ -2,6 +2,7 @@ package pages
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/offheap"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
@@ -31,7 +32,8 @@ type block struct {
 	seal   uint64 // the last that changed it
 
 	dirty  bool // written since the last Seal
-	held   bool // no checkpoint has seal
+	held   bool // no checkpoint has seal, or it is kept
+	kept   bool // held only because it will be wanted again: see keep.go
 	lent   bool // to slot: see lend.go
 	slot   uint8
 	usedIn uint32 // the last visit that used it
@@ -54,6 +56,14 @@ type overlay struct {
 	loans   loans
 	batches []*batch
 	spare   *block // the unused records, chained by next
+
+	// kept counts the held blocks that are. A line of the node's account has booked blocks for the overlay.
+	kept, booked int
+	line         *atomic.Int64
+	// The last checkpoint had the seal called landed, came in the visit sweptIn, and said whether it keeps blocks.
+	landed  uint64
+	sweptIn uint32
+	keeps   bool
 
 	// A visit lasts from one Prefetch to the next. These are only hints: records and images may
 	// have gone to other blocks meanwhile.
@@ -147,6 +157,9 @@ func (o *overlay) refresh(b *block) {
 	if !b.lent && o.visit != b.usedIn && (o.loans.of != nil || o.visit-b.usedIn > 1) {
 		b.now.span().Fetch()
 	}
+	if b.older != nil && b.usedIn != o.visit {
+		o.promote(b)
+	}
 	o.noteUse(b)
 	if b.older != nil {
 		b.unlink()
@@ -204,20 +217,6 @@ func (b *block) unlink() {
 	b.older, b.newer = nil, nil
 }
 
-// releaseThrough lets go of the blocks that a checkpoint has once it has a seal.
-func (o *overlay) releaseThrough(seal uint64) {
-	held := o.held[:0]
-	for _, b := range o.held {
-		if b.held = b.seal > seal; b.held {
-			held = append(held, b)
-		} else {
-			o.keep(b)
-		}
-	}
-	clear(o.held[len(held):])
-	o.held = held
-}
-
 // free gives back all memory.
 func (o *overlay) free() {
 	for b := range o.blocks.all {
@@ -228,5 +227,6 @@ func (o *overlay) free() {
 		offheap.Delete(o.pool.arena, records)
 	}
 	o.pool.cached.Add(-int64(o.cached) * blockSize)
+	o.unbook()
 	*o = overlay{pool: o.pool}
 }

@@ -172,10 +172,7 @@ func (p *plan) hashes(yield func(no int64, hash uint64) bool) {
 
 // follows reports whether the plan was made from a checkpoint's version.
 func (p *plan) follows(m *manifest) bool {
-	sum := m.version.Sum
-	for no := blocksIn(p.to.Version.Size); no < m.blocks(); no++ {
-		sum ^= m.hashes[no]
-	}
+	sum := m.sumBelow(blocksIn(p.to.Version.Size))
 	for no, hash := range p.hashes {
 		sum ^= m.hash(no) ^ hash
 	}

@@ -25,6 +25,9 @@ type Options struct {
 	// for copying do, and all that the other snapshots keep (128 MiB each). The checkpoint stops at an
 	// earlier delta. Snapshots fail with ErrTooOld.
 	MaxReplayBytes int64
+	// MaxGatherBytes bounds the blocks that all checkpoints together hold, so as to apply deltas in order
+	// (128 MiB). Those that find no room make one block at a time.
+	MaxGatherBytes int64
 	// MaxRereadBytes bounds the blocks that all queries keep because they have read them twice (64 MiB).
 	// Beyond it they read them again.
 	MaxRereadBytes int64
@@ -71,6 +74,9 @@ type Pool struct {
 	frames     frames
 	cached     atomic.Int64 // bytes in heads' caches
 	replayed   atomic.Int64 // bytes that the replays of snapshots for copying keep
+	gathered   atomic.Int64 // bytes, of MaxGatherBytes
+	keeping    keeping
+	rehearse   atomic.Pointer[func(*Rehearsal)]
 	rereadRoom atomic.Int64
 	scratches  atomic.Int64 // numbers their files
 	holdings   holdings
@@ -85,6 +91,7 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	o.MaxOpenStores = cmp.Or(o.MaxOpenStores, 2048)
 	o.MaxCacheBytes = cmp.Or(o.MaxCacheBytes, 128<<20)
 	o.MaxReplayBytes = cmp.Or(o.MaxReplayBytes, 128<<20)
+	o.MaxGatherBytes = cmp.Or(o.MaxGatherBytes, 128<<20)
 	o.MaxOldImages = cmp.Or(o.MaxOldImages, 4096)
 	if o.Pacer == nil {
 		o.Pacer = FlatOut{}

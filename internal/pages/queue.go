@@ -27,12 +27,19 @@ func newCommit(index uint64, delta []byte, rest [][]byte) commit {
 	return commit{index, delta, rest}
 }
 
+// A delta is bulk work if it rewrites more than minBulk. An overloaded leader seals dozens of small writes together,
+// whose pages are hot already. To weigh those by their pages would hurry checkpoints just when the CPU is short.
+const minBulk = 2 << 20
+
 // weight is the memory that it takes, and for a large one the work that it makes for a checkpoint.
 func (c commit) weight() int64 {
 	if c.moves() {
 		return planPerMove * c.size()
 	}
-	return max(c.size(), Rewrites(c.delta))
+	if rewrites := Rewrites(c.delta); rewrites > minBulk {
+		return max(c.size(), rewrites)
+	}
+	return c.size()
 }
 
 func (c commit) size() int64 {
@@ -150,6 +157,16 @@ func (q *queue) through(index uint64) iter.Seq[commit] {
 			}
 		}
 	}
+}
+
+// between yields the commits after one index, up to another.
+func (q *queue) between(after, upTo uint64) iter.Seq[commit] {
+	rest := *q
+	for len(rest.chunks) > 0 && rest.chunks[0].last <= after {
+		rest.chunks = rest.chunks[1:]
+	}
+	rest.dropped = max(rest.dropped, after)
+	return rest.through(upTo)
 }
 
 // drop forgets the commits up to an index, which weigh so much.

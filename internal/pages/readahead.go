@@ -17,6 +17,8 @@ const (
 	maxReadAhead = 1 << 20
 	// A disk moves about 40 KiB in the time of one operation. A file in which a head has missed the page
 	// cache busyMisses times will be wanted all over, so from then on it is fetched a region at a time.
+	// A region that was in the cache takes hitWeight misses back, since to ask for it has cost a turn its place.
+	hitWeight               = 2
 	busyMisses, regionBytes = 8, 12 * blockSize
 )
 
@@ -49,7 +51,14 @@ func (f *source) fetchRegion(off int64) { f.Prefetch(off-off%regionBytes, region
 func (f *source) noteMiss() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.misses++
+	f.misses = min(f.misses+1, 2*busyMisses)
+}
+
+// noteHit counts a region that the cache had.
+func (f *source) noteHit() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.misses -= hitWeight
 }
 
 // readAhead follows a read that has missed, if that looks like part of a scan. A scan of one table

@@ -44,19 +44,14 @@ func (h *Head) Seal() []byte {
 		if b.no < kept {
 			rewritten++
 		}
-		hash := b.hashNow()
-		h.sealed.Sum ^= b.hash ^ hash
-		b.hash = hash
 	}
 	w := workspaces.Get().(*workspace)
-	delta := h.encode(w, header{h.sealed, rewritten})
+	delta := h.encode(w, rewritten)
 	workspaces.Put(w) // not after a panic, or its edits would go into another database's delta
 	for _, b := range h.dirty {
 		h.release(b.sealed)
-		if !b.held {
-			h.held = append(h.held, b)
-		}
-		b.sealed, b.dirty, b.held, b.seal = nil, false, true, h.seals
+		h.hold(b, h.seals)
+		b.sealed, b.dirty = nil, false
 	}
 	clear(h.dirty)
 	h.dirty, h.unsealed = h.dirty[:0], 0
@@ -75,7 +70,8 @@ func (b *block) hashNow() uint64 {
 	return hashBlock(b.no, &b.now.data)
 }
 
-func (h *Head) encode(w *workspace, head header) []byte {
+// encode also brings the hashes up to date, each just before its block is compared, which then finds it in the first cache.
+func (h *Head) encode(w *workspace, rewritten int64) []byte {
 	room := w.delta[:0]
 	if h.unsealed > 16*maxScratch {
 		// Growing would copy it all in one go, which no other goroutine can interrupt.
@@ -84,10 +80,12 @@ func (h *Head) encode(w *workspace, head header) []byte {
 	bulk := len(h.dirty) > min(maxSearched, h.pool.options.MaxOldImages) ||
 		slices.ContainsFunc(h.dirty, func(b *block) bool { return b.sealed == unread })
 	var reread *[blockSize]byte
-	delta, next := appendHeader(room, head), int64(0)
+	delta, next := appendHeader(room, header{h.sealed, rewritten}), int64(0)
 	for _, b := range h.dirty {
-		if b.no >= blocksIn(h.size) {
-			break
+		hash := b.hashNow()
+		h.sealed.Sum ^= b.hash ^ hash
+		if b.hash = hash; b.no >= blocksIn(h.size) {
+			continue
 		}
 		old, now := b.sealed.bytes(), b.now.bytes()
 		if b.sealed == unread {
@@ -106,6 +104,7 @@ func (h *Head) encode(w *workspace, head header) []byte {
 			delta, next = w.appendRecords(delta, next)
 		}
 	}
+	appendHeader(delta[:0], header{h.sealed, rewritten}) // again, with the sum
 	w.findMoves()
 	delta, _ = w.appendRecords(delta, next)
 	if cap(delta) <= maxScratch {
@@ -160,29 +159,4 @@ func (h *Head) copyOut(no int64, hash uint64, dst *[blockSize]byte) bool {
 	}
 	*dst = *b.now.bytes()
 	return true
-}
-
-// checkpointed tells the head how many of the store's deltas are no longer pending.
-func (h *Head) checkpointed(landed uint64) {
-	defer h.unlock()
-	if h.lock() {
-		h.forgetReplay()
-		h.inheritedAfter(h.store.position())
-		h.releaseThrough(landed)
-		h.pool.account.landed(&h.claim, landed)
-		h.countHeld()
-	}
-}
-
-// countHeld keeps Store.Footprint current. A head that has been closed no longer counts.
-func (h *Head) countHeld() {
-	held := len(h.held)
-	if h.replay != nil {
-		held += h.replay.kept()
-	}
-	h.store.mu.Lock()
-	defer h.store.mu.Unlock()
-	if h.store.head == h {
-		h.store.heldBlocks.Store(int64(held))
-	}
 }

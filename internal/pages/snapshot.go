@@ -35,12 +35,20 @@ type Snapshot struct {
 	kept  int64
 	pace  Pacer  // set if it is for copying
 	query *query // set if it is for SQL
+	// swept are blocks of from, ascending, during a call of ReadRanges.
+	swept []image
 }
 
 // An image is a block that a head had changed.
 type image struct {
 	no    int64
 	frame *frame
+}
+
+func (i image) compare(no int64) int { return cmp.Compare(i.no, no) }
+
+func sortImages(images []image) {
+	slices.SortFunc(images, func(a, b image) int { return a.compare(b.no) })
 }
 
 // Pin returns a snapshot of the last committed version.
@@ -96,6 +104,10 @@ func (v *Snapshot) ReadAt(p []byte, off int64) (n int, err error) {
 	v.mu.Lock()
 	defer v.reap()
 	defer v.mu.Unlock()
+	return v.readAt(p, off)
+}
+
+func (v *Snapshot) readAt(p []byte, off int64) (n int, err error) {
 	if err := v.failure(); err != nil {
 		return 0, err
 	}
@@ -145,7 +157,7 @@ func (v *Snapshot) readBlock(no int64, block *[blockSize]byte) error {
 	if err := v.prepare(); err != nil {
 		return err
 	}
-	if i, ok := slices.BinarySearchFunc(v.images, no, func(i image, no int64) int { return cmp.Compare(i.no, no) }); ok {
+	if i, ok := slices.BinarySearchFunc(v.images, no, image.compare); ok {
 		*block = *v.images[i].frame.bytes()
 		return nil
 	}
@@ -198,7 +210,7 @@ func (v *Snapshot) prepare() error {
 	if err := r.start(v.from, v.base, &v.pending); err != nil {
 		return err
 	}
-	slices.SortFunc(v.images, func(a, b image) int { return cmp.Compare(a.no, b.no) })
+	sortImages(v.images)
 	v.replay = r
 	return v.charge()
 }
@@ -206,6 +218,10 @@ func (v *Snapshot) prepare() error {
 func (v *Snapshot) load(no int64, block *[blockSize]byte) error {
 	if v.query != nil {
 		return v.query.read(v.from, no, block)
+	}
+	if i, ok := slices.BinarySearchFunc(v.swept, no, image.compare); ok {
+		*block = *v.swept[i].frame.bytes()
+		return nil
 	}
 	return v.from.read(no, block, v.fetch)
 }

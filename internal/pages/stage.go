@@ -19,6 +19,9 @@ const (
 
 // A Stage lays down a whole file in a directory of its own, under a name that nothing opens.
 type Stage struct {
+	// Uncached leaves the page cache to other files.
+	Uncached bool
+
 	pool    *Pool
 	dir     string
 	file    disk.File
@@ -71,7 +74,9 @@ func (s *Stage) drain() error {
 	if err != nil {
 		return err
 	}
-	s.version.Size += int64(len(s.buffer))
+	if s.version.Size += int64(len(s.buffer)); s.Uncached {
+		s.file.Evict(s.version.Size)
+	}
 	padded := append(s.buffer, zeros[:-len(s.buffer)&(blockSize-1)]...)
 	for block := range slices.Chunk(padded, blockSize) {
 		hash := hashBlock(int64(len(s.hashes)), (*[blockSize]byte)(block))
@@ -86,12 +91,17 @@ func (s *Stage) Finish() (Version, error) {
 	if err := s.drain(); err != nil {
 		return Version{}, err
 	}
-	// These syncs survive a power loss after the log has recorded that the copy is the replica.
-	if err := s.file.Sync(); err != nil {
+	hashes, err := s.writeHashes()
+	if err != nil {
 		return Version{}, err
 	}
-	if err := s.writeHashes(); err != nil {
-		return Version{}, err
+	defer closeFiles(hashes)
+	// These syncs survive a power loss after the log has recorded that the copy is the replica. All is written
+	// before the first, so that one commit of the file system's journal serves them all.
+	for _, f := range []disk.File{s.file, hashes} {
+		if err := f.Sync(); err != nil {
+			return Version{}, err
+		}
 	}
 	if err := disk.SyncDirs(s.pool.fs, s.dir); err != nil {
 		return Version{}, err
@@ -99,19 +109,19 @@ func (s *Stage) Finish() (Version, error) {
 	return s.version, s.file.Close()
 }
 
-func (s *Stage) writeHashes() error {
+func (s *Stage) writeHashes() (disk.File, error) {
 	f, err := s.pool.fs.Open(path.Join(s.dir, hashesName), disk.Create)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer closeFiles(f)
-	if err := f.Truncate(0); err != nil {
-		return err
+	if err = f.Truncate(0); err == nil {
+		err = writeThrough(f, (&manifest{version: s.version, hashes: s.hashes}).encode(), 0)
 	}
-	if _, err := f.WriteAt((&manifest{version: s.version, hashes: s.hashes}).encode(), 0); err != nil {
-		return err
+	if err != nil {
+		closeFiles(f)
+		return nil, err
 	}
-	return f.Sync()
+	return f, nil
 }
 
 // Abort removes the copy, finished or not, as far as it can.

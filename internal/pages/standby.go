@@ -3,116 +3,294 @@ package pages
 import (
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 )
 
-// A new leader's first write needs the blocks that every write changes. Those are few, but have most of the
-// pending patches. So a follower that is next in line stands by: it keeps a replay going, in which they are
-// nearly up to date, and the head takes that over. All other blocks are still made when they are read, since to
-// keep them too would take as much memory as a leader does.
+// A follower that is next in line stands by: it has the blocks that its leader writes and reads in memory, and applies
+// the deltas to them as they come. That is the work which its checkpoints would do otherwise. A head takes those blocks
+// over as they are, and so a new leader neither replays nor waits for the disk.
 
-// regularPatches is how many pending patches make a block worth keeping up to date.
-const regularPatches = 24
+const (
+	// strideBytes of deltas are applied in a fraction of a millisecond.
+	strideBytes = 64 << 10
+	// A stride that changes more than maxStride is bulk work, and ends a standby.
+	maxStride = 16 << 20
+	// A head applies at most maxCatchUp of deltas to its standby, and reads at most maxCatchUpReads blocks for that.
+	// Beyond either a replay is quicker to begin.
+	maxCatchUp, maxCatchUpReads = 1 << 20, 64
+)
 
-// StandBy brings that replay up to the last committed delta. The next checkpoint ends it. Like Warm, it waits for
-// the disk.
-func (s *Store) StandBy() error {
+type standby struct {
+	store *Store
+	// ended says that the store no longer has it. A head may.
+	ended atomic.Bool
+	bytes atomic.Int64
+
+	mu sync.Mutex // never held over I/O, or while the pacer may wait
+	*follower
+}
+
+// StandBy makes a standby if there is none and the node has room, and gives it the committed deltas up to an index,
+// which must not be beyond that of the next Checkpoint. It returns how many reads it asked of the disk.
+// A head that is open gets those blocks instead.
+func (s *Store) StandBy(upTo uint64, caching Caching) (waits int, _ error) {
 	s.mu.Lock()
-	c, base, pending, r := s.pool.hold(s), s.base, s.pending.clone(), s.standby
-	s.standby = nil
+	c, base, landed, pending := s.pool.hold(s), s.base, s.landed, s.pending.clone()
+	b, room := s.standby, s.pool.keeping.heirsRoom()
+	if s.head != nil {
+		room = s.pool.keeping.leadersRoom()
+	}
 	s.mu.Unlock()
 	defer s.pool.release(c)
 	defer pending.release()
-
-	err := c.open()
-	if r == nil {
-		if r = new(replay); err == nil {
-			err = r.start(c, base, &pending)
-		}
-	} else if err == nil {
-		if n := len(r.patches); cap(r.patches) < n+n/4 { // append would copy them for each quarter
-			r.patches, r.keys, r.spare = slices.Grow(r.patches, n), slices.Grow(r.keys, n), make([]key, 0, 2*n)
-		}
-		err = r.extend(c, &pending)
+	if err := c.open(); err != nil || c.index > base.Index { // as after a crash
+		return 0, s.report(err)
 	}
-	if err == nil {
-		err = r.advanceRegulars(c)
+	r := s.sweeper(c, caching)
+	if r.regions = b != nil && len(c.manifest.hot) == 0; r.regions {
+		r.directData = false // the next strides will want the neighbours
 	}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err != nil || s.head != nil || s.closed.Load() {
-		r.free()
-		return s.report(err)
+	var err error
+	if b != nil {
+		err = b.follow(r, &pending, upTo)
+	} else {
+		err = s.beginStandby(r, &pending, base, landed, upTo, room)
 	}
-	s.standby = r
-	s.heldBlocks.Store(int64(r.kept()) + r.memory()/blockSize)
-	return nil
+	return r.waits, s.report(err)
 }
 
-// endStandby needs s.mu. The replay's patches lie in the pending deltas, so it must come before any is dropped.
-func (s *Store) endStandby() {
-	if s.standby != nil {
-		s.standby.free()
-		s.standby = nil
-	}
-	if s.head == nil {
-		s.heldBlocks.Store(0)
+func (s *Store) sweeper(c *checkpoint, caching Caching) *sweeper {
+	return &sweeper{
+		from: c, pacer: s.pool.options.Pacer,
+		directHot: caching == CacheNothing && !c.cached, directData: caching <= CacheHot,
 	}
 }
 
-// extend plans the way on through the deltas that a queue has gained. After an error it must be freed.
-func (r *replay) extend(c *checkpoint, q *queue) error {
-	reached := make(map[int64]uint32, len(r.begun))
-	for no, p := range r.begun {
-		if reached[no] = uint32(len(r.patches)); len(p.keys) > 0 {
-			reached[no] = p.keys[0].position()
+// beginStandby reads the hot file in one sweep, and what else the deltas change or are expected to.
+func (s *Store) beginStandby(r *sweeper, pending *queue, base Position, landed, upTo uint64, room int64) error {
+	stride, ok := surveyStride(pending, base, upTo, math.MaxInt64, r.pacer)
+	if stride.addHot(r.from.manifest); !ok || stride.memory() > room {
+		return nil
+	}
+	b := &standby{store: s, follower: newFollower(s, base, landed)}
+	var expected blockSet
+	if mostAreNew := stride.touched.len > 2*int64(len(r.from.manifest.hot)); mostAreNew {
+		if expected, ok = b.foresee(r, pending, &stride, room/2); !ok {
+			return nil // the store has been told why
 		}
 	}
-	gained := *q
-	for len(gained.chunks) > 0 && gained.chunks[0].last <= r.to.Index {
-		gained.chunks = gained.chunks[1:]
-	}
-	gained.dropped = max(gained.dropped, r.to.Index)
-	for commit := range gained.through(math.MaxUint64) {
-		if err := r.add(commit); err != nil {
-			return err
-		}
-	}
-	if err := r.finishPlan(c); err != nil {
+	b.book(&s.pool.keeping.heirs, int(stride.memory()/blockSize))
+	if err := b.catchUp(r, pending, &stride); err != nil {
+		b.free()
 		return err
 	}
-	for no, p := range r.begun {
-		keys := r.keysOf(no)
-		next, _ := slices.BinarySearch(keys, key(no)<<32|key(reached[no]))
-		p.keys = keys[next:]
+	b.keepExpected(expected)
+	b.count()
+	s.mu.Lock()
+	head, wanted := s.head, s.head == nil && !s.closed.Load()
+	if wanted {
+		s.standby = b
 	}
+	s.mu.Unlock()
+	if wanted {
+		return nil
+	}
+	if b.unbook(); head != nil {
+		head.accept(b.follower)
+	}
+	b.free()
 	return nil
 }
 
-// advanceRegulars gives all their patches to the blocks that have many, and keeps them.
-func (r *replay) advanceRegulars(c *checkpoint) error {
-	pacer := c.store.pool.options.Pacer
-	load := func(no int64, block *[blockSize]byte) error {
-		return c.read(no, block, func(_ int64, _ *source, _ int64, read func() error) error {
-			return pacer.Occupy(read)
-		})
+func (s *Store) currentStandby() *standby {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.standby
+}
+
+// Standing returns the memory of the standby, which is zero if there is none.
+func (s *Store) Standing() int64 {
+	if b := s.currentStandby(); b != nil {
+		return b.bytes.Load()
 	}
-	r.pacer = pacer
-	defer func() { r.pacer = nil }()
-	for keys := r.keys; len(keys) >= regularPatches; keys = keys[1:] {
-		no := keys[0].block()
-		if keys[regularPatches-1].block() != no {
-			continue
+	return 0
+}
+
+// StandDown ends the standby, if there is one.
+func (s *Store) StandDown() {
+	s.mu.Lock()
+	b := s.standby
+	s.standby = nil
+	s.mu.Unlock()
+	b.end()
+}
+
+// end may be called with nil. It waits for a stride at most.
+func (b *standby) end() {
+	if f := b.take(); f != nil {
+		f.free()
+	}
+}
+
+// take ends it, and returns its follower unless somebody else has that.
+func (b *standby) take() *follower {
+	if b == nil {
+		return nil
+	}
+	b.ended.Store(true)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f := b.follower
+	b.follower = nil
+	return f
+}
+
+// with calls work on its follower, and reports whether the store still had that.
+func (b *standby) with(work func()) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ended.Load() {
+		return false
+	}
+	work()
+	return true
+}
+
+func (b *standby) count() {
+	b.book(&b.pool.keeping.heirs, b.blocks.len)
+	b.bytes.Store(int64(b.blocks.len+1) * blockSize)
+}
+
+// follow takes the deltas up to an index, a stride at a time. What it cannot follow ends it.
+func (b *standby) follow(r *sweeper, pending *queue, upTo uint64) error {
+	for {
+		var stride stride
+		var lacking []int64
+		var done, ok bool
+		if !b.with(func() {
+			stride, ok = surveyStride(pending, b.at, upTo, strideBytes, FlatOut{})
+			if done = stride.to == b.at; ok && stride.memory() <= maxStride {
+				lacking = b.lacking(&stride)
+			} else {
+				ok = false
+			}
+		}) || done && ok {
+			return nil
 		}
-		r.exchanging.add(no) // which has make look for it among those that are begun
-		p, err := r.begin(no, load)
-		if err == nil {
-			err = r.advance(p, uint32(len(r.patches)), load)
+		if !ok {
+			b.store.StandDown()
+			return nil
 		}
+		lacked, err := r.read(lacking)
 		if err != nil {
 			return err
 		}
-		keys = keys[len(r.keysOf(no))-1:]
+		if err := b.advance(r.from, pending, &stride, lacked); err != nil {
+			b.store.StandDown()
+			return err
+		}
+		r.pacer.Yield()
 	}
-	return nil
 }
+
+func (b *standby) advance(c *checkpoint, pending *queue, s *stride, lacked []image) (err error) {
+	if !b.with(func() {
+		if err = b.follower.advance(c, pending, s, lacked, FlatOut{}); err == nil {
+			b.count()
+			return
+		}
+		b.ended.Store(true)
+		b.follower.free() // now, since a head may have it already
+		b.follower = nil
+	}) {
+		for _, i := range lacked {
+			c.store.pool.frames.release(i.frame)
+		}
+	}
+	return err
+}
+
+func (b *standby) capture() (c *capture) {
+	b.with(func() { c = b.follower.capture(b.at.Version, b.deltas) })
+	return c
+}
+
+// checkpointed is [Head.checkpointed]. It reports false if the deltas that it needs next are gone.
+func (b *standby) checkpointed(landed uint64, m *manifest) (current bool) {
+	b.with(func() {
+		if current = b.deltas >= landed; current {
+			rehearsedIn := b.sweptIn // for a standby, only a rehearsal begins a visit
+			b.releaseThrough(landed, m, true)
+			b.sweptIn = rehearsedIn
+			b.dropCached()
+			b.count()
+		}
+	})
+	return current
+}
+
+// dropCached leaves only the held blocks.
+func (o *overlay) dropCached() {
+	for o.cached > 0 {
+		b := o.cache.newer
+		o.uncache(b)
+		o.drop(b)
+	}
+}
+
+// succeed has the head go on from the standby that it was opened with. It needs h.mu, and comes before the overlay's first block.
+func (h *Head) succeed() {
+	f, s := h.standby.take(), h.store
+	if h.standby = nil; f == nil {
+		return
+	}
+	s.mu.Lock()
+	c, landed := h.pool.hold(s), s.landed
+	s.mu.Unlock()
+	defer h.pool.release(c)
+	f.unbook()
+
+	if c.open() != nil {
+		f.free() // and the replay says so
+		return
+	}
+	stride, ok := surveyStride(&h.inherited, f.at, math.MaxUint64, maxCatchUp, FlatOut{})
+	near := ok && stride.to.Index >= h.inherited.last && stride.memory() <= maxStride &&
+		c.within(f.lacking(&stride)) <= maxCatchUpReads
+	if passed := f.deltas < landed; !near || passed { // by a checkpoint that was running
+		h.takeBlocks(f)
+		f.free()
+		return
+	}
+	f.pinned = true
+	err := f.catchUp(&sweeper{from: c, pacer: awaiter{h}}, &h.inherited, &stride)
+	if s.report(err) != nil {
+		f.free() // the replay meets the same error, if it concerns what is read
+		return
+	}
+	h.forgetReplay()
+	h.inherited.release()
+	h.free()
+	h.overlay = f.overlay
+	if h.keeps = true; landed > h.landed {
+		h.releaseThrough(landed, c.manifest, true)
+	}
+	h.countHeld()
+}
+
+// within counts those of some ascending blocks that it has.
+func (m *manifest) within(blocks []int64) int {
+	n, _ := slices.BinarySearch(blocks, m.blocks())
+	return n
+}
+
+// An awaiter is the pacer of work that a head's client waits for.
+type awaiter struct{ head *Head }
+
+func (awaiter) Yield()                           {}
+func (a awaiter) Occupy(work func() error) error { return a.head.await(work) }
+func (a awaiter) Await(read func() error) error  { return a.head.await(read) }
+
+// Pacer returns that of its [Options].
+func (p *Pool) Pacer() Pacer { return p.options.Pacer }

@@ -18,15 +18,15 @@ type Position struct {
 
 // A Store is one replica's latest checkpoint, and the committed deltas that follow it.
 //
-// Checkpoint, Fold, Warm, StandBy and Retry wait for the disk, and must be called one at a time. All other methods
-// are quick, and may be called from anywhere at any time.
+// Capture, Checkpoint, Fold, StandBy, Rehearse and Retry wait for the disk, and must be called one at a time.
+// All other methods are quick, and may be called from anywhere at any time.
 type Store struct {
 	pool      *Pool
 	dir, name string
 	committed uint64 // see Expect
 
 	pendingBytes atomic.Int64
-	heldBlocks   atomic.Int64 // by the open head, or the standby
+	heldBlocks   atomic.Int64 // by the open head, until a checkpoint
 	reached      atomic.Int64 // see Reached
 	snapshots    atomic.Int32 // that are open
 	read         atomic.Bool  // by a snapshot of the head, since the last checkpoint
@@ -43,7 +43,8 @@ type Store struct {
 	// These count the deltas that were ever committed, and those of them that are no longer pending.
 	deltas, landed uint64
 	head           *Head
-	standby        *replay // nil while there is a head: see standby.go
+	standby        *standby // nil while there is a head
+	captured       *capture // for the next checkpoint
 	// A checkpoint is due once it can include the entry dueAt. staged counts the bytes of staged deltas since.
 	dueAt  uint64
 	staged int64
@@ -165,28 +166,6 @@ func (s *Store) Retry() error {
 	return s.Failed()
 }
 
-// Warm brings the hot file into the page cache, at the pace of background work.
-func (s *Store) Warm() error {
-	c := s.pool.hold(s)
-	defer s.pool.release(c)
-	if err := c.open(); err != nil {
-		return s.report(err)
-	}
-	buffer := make([]byte, spanBlocks*blockSize)
-	for slot := 0; slot < len(c.manifest.hot) && !s.closed.Load(); slot += spanBlocks {
-		// After a restart without a reboot, most of it is still there.
-		last := min(slot+spanBlocks, len(c.manifest.hot)) - 1
-		if c.hot.ReadCached(buffer[:blockSize], c.slotOffset(last)) {
-			continue
-		}
-		read := func() error { return readPadded(c.hot, buffer, c.slotOffset(slot)) }
-		if err := s.pool.options.Pacer.Occupy(read); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Pinned reports whether any snapshot is open.
 func (s *Store) Pinned() bool { return s.snapshots.Load() > 0 }
 
@@ -196,9 +175,10 @@ func (s *Store) Close() {
 	s.mu.Lock()
 	head, unsure := s.head, s.unsureFrom
 	s.unsureFrom = nil
-	s.endStandby()
 	s.pending.release()
 	s.mu.Unlock()
+	s.StandDown()
+	s.DropCapture()
 	if head != nil {
 		head.Close()
 	}

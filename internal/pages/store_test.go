@@ -354,7 +354,7 @@ func TestReplayOfOneBlockReadsOnlyWhatItDependsOn(t *testing.T) {
 }
 
 func TestReplaysAreBounded(t *testing.T) {
-	pool, file := NewPool(disk.NewMem(newRand()), Options{MaxReplayBytes: 10 * blockSize}), leaves(100)
+	pool, file := NewPool(disk.NewMem(newRand()), Options{MaxGatherBytes: 50 * blockSize, MaxReplayBytes: 10 * blockSize}), leaves(100)
 	s := install(t, pool, "d", file)
 	h := s.Head()
 	for no := range int64(50) {

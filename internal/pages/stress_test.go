@@ -15,22 +15,30 @@ import (
 )
 
 // TestTermsOverlapCheckpoints does at once, on real files, what TestModel does in turn: heads come
-// and go over pending deltas while those are checkpointed, folded and read through snapshots.
+// and go over pending deltas while those are checkpointed, folded and read through snapshots. In the later
+// runs the store also keeps blocks, and stands by between two terms.
 func TestTermsOverlapCheckpoints(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(4) {
 		fs, err := disk.NewOS(t.TempDir())
 		must(t, err)
 		pool := NewPool(fs, Options{MaxCacheBytes: 1, MaxOpenStores: 1, Node: []*memory.Account{nil, memory.NewAccount(1 << 30)}[seed%2]})
+		keeps := seed >= 2
+		if keeps {
+			pool.SetKeepRoom(1 << 30)
+		}
 		var stores sync.WaitGroup
 		// Two stores take each other's descriptor, frames and chunks.
 		for i, dir := range []string{"a", "b"} {
-			s := &stress{t: t, rng: rand.New(rand.NewPCG(seed, uint64(i)))}
+			s := &stress{t: t, keeps: keeps, rng: rand.New(rand.NewPCG(seed, uint64(i)))}
 			s.store = pool.Store(dir, "t", Position{})
 			stores.Go(s.run)
 		}
 		stores.Wait()
 		if n := pool.frames.inUse; n != 0 || pool.open.Len() != 0 || pool.OffHeap() != int64(len(pool.frames.warm))*int64(unsafe.Sizeof(frame{})) {
 			t.Fatalf("%d frames and %d files leaked", n, pool.open.Len())
+		}
+		if leaders, heirs := pool.Kept(); leaders != 0 || heirs != 0 {
+			t.Fatalf("%d and %d bytes are still booked", leaders, heirs)
 		}
 		late := pool.frames.get()
 		pool.Close()
@@ -46,6 +54,7 @@ type stress struct {
 	t           *testing.T
 	rng         *rand.Rand
 	store       *Store
+	keeps       bool
 	checkpoints chan uint64
 	others      sync.WaitGroup
 
@@ -57,11 +66,18 @@ func (s *stress) run() {
 	s.checkpoints = make(chan uint64, 1)
 	s.others.Go(s.checkpoint)
 	for range 100 {
-		s.term()
+		if s.term(); s.keeps {
+			s.follow()
+		}
 	}
 	s.checkpoints <- s.index
 	close(s.checkpoints)
 	s.others.Wait()
+	if s.keeps { // the last may only have stood by
+		if _, err := s.store.Checkpoint(s.index, CacheNothing); err != nil {
+			s.t.Error(err)
+		}
+	}
 	if _, err := s.store.Fold(); err != nil {
 		s.t.Error(err)
 	}
@@ -74,12 +90,52 @@ func (s *stress) run() {
 
 func (s *stress) checkpoint() {
 	for upTo := range s.checkpoints {
+		if s.keeps && s.keep(upTo) {
+			continue
+		}
 		_, err := s.store.Checkpoint(upTo, CacheNothing)
 		if err == nil && upTo%4 == 0 {
 			_, err = s.store.Fold()
 		}
 		if err != nil {
 			s.t.Error(err)
+		}
+	}
+}
+
+// keep comes before a checkpoint, and reports whether it takes its place.
+func (s *stress) keep(upTo uint64) (instead bool) {
+	if upTo%3 == 0 {
+		s.store.Capture(upTo)
+		return false
+	}
+	if _, err := s.store.StandBy(upTo, CacheNothing); err != nil {
+		s.t.Error(err)
+	}
+	s.store.pool.RehearseWith(func(file *Rehearsal) {
+		if _, err := file.ReadAt(make([]byte, file.Size()), 0); err != nil && !errors.Is(err, ErrClosed) {
+			s.t.Error(err)
+		}
+	})
+	s.store.Rehearse()
+	return upTo%5 > 1
+}
+
+// follow commits deltas while no head is open. The next one opens while the last of them are being followed.
+func (s *stress) follow() {
+	h, now := s.store.Head(), slices.Clone(s.committed)
+	var deltas, images [][]byte
+	for range s.rng.IntN(8) {
+		now = s.change(h, now)
+		deltas, images = append(deltas, h.Seal()), append(images, slices.Clone(now))
+	}
+	h.Close()
+	for i, delta := range deltas {
+		if s.commit(delta, images[i]); s.rng.IntN(2) == 0 {
+			s.checkpoints <- s.index
+		}
+		if s.rng.IntN(16) == 0 {
+			s.store.StandDown()
 		}
 	}
 }
@@ -104,6 +160,8 @@ func (s *stress) term() {
 			s.audit(s.store.Pin(), s.committed, false)
 		case 2:
 			s.compare(h, now)
+		case 3:
+			s.store.Shed()
 		}
 		if left == 0 {
 			return

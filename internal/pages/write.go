@@ -24,6 +24,8 @@ type Outcome struct {
 type Caching uint8
 
 const (
+	// CacheNothing has the hot file read and written past the page cache. So it is, short of CacheAll, if the store
+	// holds those blocks itself.
 	CacheNothing Caching = iota
 	// CacheHot keeps what the next checkpoint will read, and a new leader would.
 	CacheHot
@@ -49,10 +51,20 @@ type writer struct {
 	partial bool
 	// home lists the blocks that go to name.db.
 	home   []uint32
-	buffer [spanBlocks * blockSize]byte
+	buffer []byte // a span, aligned for direct I/O
+	// landed is the store's count of deltas as of from, and maxChanged the blocks for which the disk has room.
+	landed     uint64
+	maxChanged int64
+
+	// captured takes the place of the replay, unless it is nil: see capture.go. It may be of a follower that has been
+	// gathered in reserved bytes. holds says that the store will have the hot blocks in memory afterwards.
+	captured *capture
+	gathered *follower
+	reserved int64
+	holds    bool
 }
 
-var writers = sync.Pool{New: func() any { return new(writer) }}
+var writers = sync.Pool{New: func() any { return &writer{buffer: disk.Aligned(spanBytes)} }}
 
 // Checkpoint makes the deltas up to an index durable, frees their memory, and returns the last of
 // them. It stops short if memory or the disk would not hold the work, but takes at least one. After
@@ -72,16 +84,27 @@ func (s *Store) Checkpoint(upTo uint64, caching Caching) (Outcome, error) {
 }
 
 func (s *Store) checkpoint(upTo uint64, caching Caching) (Outcome, error) {
-	return s.write(func(w *writer) error {
+	defer s.DropCapture()
+	return s.write(func(w *writer) (err error) {
 		s.mu.Lock()
 		pending, reached := s.pending.clone(), s.base
-		w.head = s.head
+		w.head, w.landed = s.head, s.landed
 		s.mu.Unlock()
 		defer pending.release()
 		if s.closed.Load() {
 			return ErrClosed // and its deltas may be gone
 		}
-		taken, err := w.take(&pending, upTo, &reached)
+		free, _, err := s.pool.fs.Space()
+		if err != nil {
+			return err
+		}
+		w.maxChanged = free/blockSize/4 - int64(len(w.from.manifest.hot)) // other checkpoints need room too
+
+		defer func() { w.endCapture(err == nil) }()
+		taken, captured, err := w.takeCaptured(&pending, upTo, &reached, caching)
+		if err == nil && !captured {
+			taken, err = w.take(&pending, upTo, &reached)
+		}
 		if err != nil {
 			return err
 		}
@@ -174,18 +197,12 @@ type tally struct {
 // take plans as many deltas as it may, and moves reached past them.
 func (w *writer) take(pending *queue, upTo uint64, reached *Position) (taken tally, _ error) {
 	pool := w.store.pool
-	free, _, err := pool.fs.Space()
-	if err != nil {
-		return taken, err
-	}
-	// Other checkpoints need room too.
-	maxChanged := free/blockSize/4 - int64(len(w.from.manifest.hot))
 	for c := range pending.through(upTo) {
 		h, _, err := parseHeader(c.delta)
 		// Growth counts too: blocks that were cut off and come back are hot, unless a checkpoint
 		// has cut the file in between.
 		more := h.rewritten + max(0, blocksIn(h.version.Size)-blocksIn(w.to.Version.Size))
-		if w.to.Index > w.from.index && (w.changed.len+more > maxChanged ||
+		if w.to.Index > w.from.index && (w.changed.len+more > w.maxChanged ||
 			w.exchanging.len*blockSize > pool.options.MaxReplayBytes) {
 			w.partial = true
 			break
@@ -241,7 +258,7 @@ func (w *writer) place(coldAfter int) {
 			}
 		}
 	}
-	for no, hash := range w.hashes {
+	for no, hash := range w.changes {
 		if next.hashes[no] = hash; no < from.blocks() {
 			if carry(no); slot < len(from.hot) && int64(from.hot[slot]) == no {
 				slot++
@@ -280,34 +297,56 @@ func (w *writer) publish(caching Caching) (_ *checkpoint, err error) {
 	if err := w.writeHome(next.data.File); err != nil {
 		return nil, err
 	}
-	if next.hot.File, err = fsys.Open(temp, disk.Create|disk.Scattered); err != nil {
+	cached := caching == CacheAll || caching != CacheNothing && !w.holds
+	if next.hot.File, err = w.writeTemp(temp, !cached && len(w.next.hot) > 0); err != nil {
 		return nil, err
 	}
-	if err := w.writeHot(next.hot.File); err != nil {
-		return nil, err
-	}
+	next.cached = cached
 	if err := w.rename(temp); err != nil {
 		return nil, err
 	}
-	// What has just been added to name.db has pages that are about to be hot.
 	if caching <= CacheHot || caching == CacheUsed && w.settled() {
-		next.data.Evict(w.from.version.Size)
+		// What has just been added to name.db has pages that are about to be hot.
+		if caching <= CacheHot && !w.holds { // and its next checkpoint reads them past the cache
+			next.data.Evict(w.next.version.Size)
+		} else {
+			next.data.Evict(w.from.version.Size)
+		}
 	}
 	if len(next.manifest.hot) == 0 {
 		closeFiles(next.hot.File)
 		next.hot.File = nil
-	} else if caching < CacheHot {
-		next.hot.Evict(next.hotSize())
 	}
 	next.data.File, next.hot.File = asMovable(next.data.File), asMovable(next.hot.File)
 	next.isOpen.Store(true)
 	return next, nil
 }
 
+// writeTemp writes the next manifest's file under a name, and returns it open for reading.
+func (w *writer) writeTemp(name string, direct bool) (disk.File, error) {
+	fsys, mode := w.store.pool.fs, disk.Create|disk.Scattered
+	if direct {
+		mode = disk.Create | disk.Direct
+	}
+	f, err := fsys.Open(name, mode)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.writeHot(f, direct); err != nil {
+		closeFiles(f)
+		return nil, err
+	}
+	if !direct {
+		return f, nil
+	}
+	defer closeFiles(f)
+	return fsys.Open(name, disk.Scattered)
+}
+
 // settled reports whether most of the blocks that have changed were hot already, and nobody is reading.
 func (w *writer) settled() bool {
 	var old, hot int
-	for no := range w.hashes {
+	for no := range w.changes {
 		if _, ok := w.from.slot(no); ok {
 			hot++
 		}
@@ -374,13 +413,15 @@ func (w *writer) finish(next *checkpoint, reached Position, taken tally) {
 		w.from, s.unsure, s.unsureFrom = next, nil, nil
 	}
 	s.base, s.landed = reached, s.landed+taken.deltas
-	s.endStandby()
 	s.pending.drop(reached.Index, taken.weight)
 	s.pendingBytes.Store(s.pending.weight)
-	head, landed := s.head, s.landed
+	head, standby, landed := s.head, s.standby, s.landed
 	s.mu.Unlock()
 	if head != nil {
-		head.checkpointed(landed)
+		head.checkpointed(landed, next.manifest, w.holds)
+	}
+	if standby != nil && !standby.checkpointed(landed, next.manifest) {
+		s.StandDown()
 	}
 	for _, c := range done {
 		s.pool.release(c)
@@ -447,7 +488,7 @@ func (w *writer) writeHome(data disk.File) error {
 				starts = append(starts, n)
 			}
 		}
-		if err := w.fill(w.buffer[:], blocks[:n]); err != nil {
+		if err := w.fill(w.buffer, blocks[:n]); err != nil {
 			return err
 		}
 		starts = append(starts, n)
@@ -480,7 +521,7 @@ func (w *writer) writeRuns(data disk.File, blocks []uint32, starts []int) error 
 }
 
 // writeHot writes the manifest, and the hot blocks after it.
-func (w *writer) writeHot(f disk.File) error {
+func (w *writer) writeHot(f disk.File, direct bool) error {
 	if err := f.Truncate(0); err != nil {
 		return err
 	}
@@ -492,13 +533,19 @@ func (w *writer) writeHot(f disk.File) error {
 		}
 	}
 	for off := int64(0); len(head) > 0 || len(blocks) > 0; {
-		used := copy(w.buffer[:], head)
+		used := copy(w.buffer, head)
 		n := min(len(blocks), (len(w.buffer)-used)/blockSize)
 		if err := w.fill(w.buffer[used:], blocks[:n]); err != nil {
 			return err
 		}
 		span := w.buffer[:used+n*blockSize]
-		if err := w.occupy(func() error { return writeThrough(f, span, off) }); err != nil {
+		err := w.occupy(func() error {
+			if _, err := f.WriteAt(span, off); err != nil || direct {
+				return err
+			}
+			return f.WriteBack(off, int64(len(span)))
+		})
+		if err != nil {
 			return err
 		}
 		head, blocks, off = head[used:], blocks[n:], off+int64(len(span))
@@ -527,7 +574,7 @@ func (w *writer) fill(buffer []byte, blocks []uint32) error {
 	for i, no := range blocks {
 		no, block := int64(no), (*[blockSize]byte)(buffer[i*blockSize:])
 		w.store.pool.options.Pacer.Yield()
-		if w.head != nil && w.head.copyOut(no, w.next.hashes[no], block) {
+		if w.captured.copyOut(no, block) || w.head != nil && w.head.copyOut(no, w.next.hashes[no], block) {
 			continue
 		}
 		if _, err := w.read(w.from, no, block, w.load); err != nil {
@@ -539,9 +586,6 @@ func (w *writer) fill(buffer []byte, blocks []uint32) error {
 }
 
 func (w *writer) load(no int64, block *[blockSize]byte) error { return w.from.read(no, block, w.fetch) }
-
-// maxGap is how many unwanted blocks cost as much to read as one more operation does.
-const maxGap = 10
 
 // fetch is the writer's [onMiss]. It brings in, with a block, others that it is going to need.
 func (w *writer) fetch(no int64, from *source, off int64, read func() error) error {

@@ -89,3 +89,20 @@ func TestLogWithoutSlotsOpensOnAFullDisk(t *testing.T) {
 		t.Fatalf("the record was lost: %v", err)
 	}
 }
+
+func TestALogOnAFullDiskGivesBackWhatItGrewBy(t *testing.T) {
+	l := must(Open(newMem(), "log", tiny))
+	s := l.Create(1, Base{}, State{})
+	l.KeepFewSpares(true)
+	for l.Size() < 2*maxSpareSegments*l.SegmentSize() {
+		appendOne(s, 1000)
+		round(l, 0)
+	}
+	checkpoint(s)
+	for range 10 {
+		round(l, 0)
+	}
+	if spare := l.Left() / l.SegmentSize(); spare != reserveSegments || l.Size() > 3*l.SegmentSize() {
+		t.Errorf("it has %d spare files, and uses %d bytes", spare, l.Size())
+	}
+}

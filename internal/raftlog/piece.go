@@ -10,11 +10,14 @@ import (
 const maxPiece = 1 << 20
 
 // Piece returns what may be written and synced in place of calling Write, if that is all there is to do.
-// It is, unless the batch begins a segment or is a draft.
+// It is, unless the batch begins a segment, is a draft, or has blank space to prepare.
 func (b *Batch) Piece() (disk.Piece, bool) {
 	s := b.segments
 	offset := b.pos - s.writer.start
 	if b.draft != 0 || b.Size() > maxPiece || s.writer.file == nil || offset < 0 || offset+int64(b.Size()) >= s.size {
+		return disk.Piece{}, false
+	}
+	if b.Size() <= smallBatch && s.unprepared(b.pos+int64(b.Size())) {
 		return disk.Piece{}, false
 	}
 	return disk.Piece{File: s.writer.file, Data: b.stamp(), Offset: offset}, true

@@ -52,6 +52,7 @@ type reclaimer struct {
 
 	chore     *Chore
 	starved   bool // the disk had no space for the reserve
+	fewSpares bool // see KeepFewSpares
 	failing   bool // the last chore failed for another reason
 	retryIn   int
 	idleCalls int
@@ -102,8 +103,12 @@ func (l *Log) Maintain(keep int64) *Chore {
 	return l.nextChore()
 }
 
+// KeepFewSpares has the log delete the files that it frees beyond its reserve, unless it is starved. Only writes would
+// use them up, and the disk may be refusing all of those for want of just that room.
+func (l *Log) KeepFewSpares(few bool) { l.fewSpares = few }
+
 // Starved reports whether the disk is too full for the log to keep its reserve. It then frees all
-// it can, whatever Maintain is told to keep; advancing bases is what keeps it going.
+// that is not held, whatever Maintain is told to keep; advancing bases is what keeps it going.
 func (l *Log) Starved() bool { return l.starved }
 
 // Left returns how much can be appended before the log needs another file.
@@ -128,6 +133,7 @@ func (l *Log) trim(keep int64, visits int) {
 			progress = l.end()-l.neededFrom() > mayNeed && l.vacateNext(&visits)
 		}
 	}
+	l.unfinished = visits < 0
 	if l.spans[0].start != start || l.neededFrom() != needed {
 		l.moveMeta(l.neededFrom())
 		l.appendTrim()
@@ -201,7 +207,8 @@ func (l *Log) moveMeta(before int64) {
 type Chore struct {
 	segments *segments
 	free     int64        // segments that end at or before this position are not needed
-	tail     int64        // the start of the segment after the one being filled
+	recycle  int64        // those are used again up to here, and otherwise deleted
+	reach    int64        // new files are made up to here
 	spills   []*spillFile // still to be deleted
 	outlines []outlineFile
 	evict    bool
@@ -224,7 +231,11 @@ func (l *Log) nextChore() *Chore {
 		}
 	}
 	l.retryIn = max(l.retryIn-1, 0)
-	short := files.end.Load() < files.within(tail+reserveSegments*files.size)
+	reach := tail + reserveSegments*files.size
+	if l.awaitsOwnFiles() {
+		reach = 0
+	}
+	short := files.end.Load() < files.within(reach)
 	if l.starved && !short {
 		l.starved, l.retryIn = false, 0 // or it would not learn in time that the disk is still full
 	}
@@ -241,7 +252,11 @@ func (l *Log) nextChore() *Chore {
 	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && len(spills)+len(outlines) == 0 && !evict {
 		return nil
 	}
-	l.chore = &Chore{segments: files, free: free, tail: tail, spills: spills, outlines: outlines, evict: evict}
+	recycle := tail + maxSpareSegments*files.size
+	if l.fewSpares && !l.starved {
+		recycle = tail + reserveSegments*files.size
+	}
+	l.chore = &Chore{segments: files, free: free, recycle: recycle, reach: reach, spills: spills, outlines: outlines, evict: evict}
 	return l.chore
 }
 
@@ -260,10 +275,10 @@ func (c *Chore) Run() error {
 		return err == nil
 	})
 	for freeing == nil && files.first.Load()+files.size <= c.free {
-		freeing = files.freeOldest(c.free, c.tail+maxSpareSegments*files.size)
+		freeing = files.freeOldest(c.free, c.recycle)
 	}
 	if c.err = freeing; freeing == nil {
-		c.err = files.extend(files.within(c.tail + reserveSegments*files.size))
+		c.err = files.extend(files.within(c.reach))
 	}
 	if c.err == nil {
 		c.err = files.saveOutlines(c.outlines)

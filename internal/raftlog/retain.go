@@ -25,7 +25,9 @@ type earlierBase struct {
 type retention struct {
 	noConsumer bool
 	holdUpTo   int64
-	held       bool
+	confined   bool
+	// held says that the last trim stopped for the consumer, and unfinished that it ran out of visits.
+	held, unfinished bool
 }
 
 // SetConsumer says whether there is one, as is assumed at first. If not, earlier bases are forgotten.
@@ -38,9 +40,21 @@ func (l *Log) SetConsumer(present bool) {
 	l.noConsumer = !present
 }
 
-// Hold has Maintain and Shrink free nothing that the consumer may need, unless the log is larger than size or
-// is [Log.Starved].
-func (l *Log) Hold(size int64) { l.holdUpTo = size }
+// Hold has Maintain and Shrink free nothing that the consumer may need, unless the log is larger than size. A log that
+// is confined, as on a full disk, holds that within the files that it has.
+func (l *Log) Hold(size int64, confined bool) { l.holdUpTo, l.confined = size, confined }
+
+// Cramped reports whether another n bytes would leave a log that is confined and held only the files that it keeps for
+// starts and elections. It should then take no more than it would if it were [Log.Full].
+func (l *Log) Cramped(n int) bool {
+	return l.confined && l.held && l.Left()-int64(n) < reserveSegments/2*l.segments.size
+}
+
+// awaitsOwnFiles reports whether a confined log is going to get files back, and so makes no spare ones.
+func (l *Log) awaitsOwnFiles() bool {
+	freeing := l.segments.first.Load()+l.segments.size <= l.spans[0].start
+	return l.confined && l.holdUpTo > 0 && !l.starved && (l.held || l.unfinished || freeing)
+}
 
 // Held reports whether the last Maintain would have freed more but for that.
 func (l *Log) Held() bool { return l.held }
@@ -93,7 +107,7 @@ func (s *Stream) pruneEarlier() {
 
 // holds reports whether the log before pos must stay for the stream's consumer.
 func (s *Stream) holds(pos int64) bool {
-	if len(s.earlier) == 0 || s.log.starved || s.log.Size() > s.log.holdUpTo {
+	if len(s.earlier) == 0 || s.log.Size() > s.log.holdUpTo {
 		return false
 	}
 	oldest := s.earlier[0]

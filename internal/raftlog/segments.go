@@ -52,6 +52,7 @@ type segments struct {
 	someReadable bool
 
 	writer cursor // belongs to the batch being written
+	blank  blankSpace
 }
 
 // freeing is a change of name that is made, and not yet synced.
@@ -168,8 +169,7 @@ func (s *segments) extend(end int64) error {
 	return nil
 }
 
-// create reserves space and writes nothing, so that an idle node costs no I/O. The price is that
-// syncs commit the file system's journal until the file has been filled once.
+// create reserves space and writes nothing, so that an idle node costs no I/O. See blank.go for the price.
 func (s *segments) create(end int64) error {
 	s.naming.Lock()
 	defer s.naming.Unlock()
@@ -180,6 +180,7 @@ func (s *segments) create(end int64) error {
 	allocate := func(f disk.File) error { return f.Allocate(s.size) }
 	err := disk.Publish(s.fs, s.path(s.end.Load()), path.Join(s.dir, tempName), allocate)
 	if err == nil {
+		s.blank.add(s.end.Load())
 		s.end.Add(s.size)
 	}
 	return err
@@ -219,6 +220,7 @@ func (s *segments) finishFreeing() error {
 	if err := s.fs.SyncDir(s.dir); err != nil {
 		return err
 	}
+	s.blank.remove(s.first.Load())
 	if s.first.Add(s.size); s.freeing == recycled {
 		s.end.Add(s.size)
 	}
@@ -232,7 +234,7 @@ func (s *segments) write(data []byte, pos int64) error {
 	if err := s.extend(pos + int64(len(data)) + 1); err != nil {
 		return err
 	}
-	for len(data) > 0 {
+	for small := len(data) <= smallBatch; len(data) > 0; {
 		f, err := s.writer.seek(s, pos, disk.Direct)
 		if err != nil {
 			return err
@@ -240,6 +242,11 @@ func (s *segments) write(data []byte, pos int64) error {
 		part := data[:min(int64(len(data)), s.size-pos%s.size)]
 		if _, err := f.WriteAt(part, pos%s.size); err != nil {
 			return err
+		}
+		if small {
+			if err := s.prepareAfter(f, pos+int64(len(part))); err != nil {
+				return err
+			}
 		}
 		// This is the sync that clients wait for: what it covers survives any power loss.
 		if err := f.Sync(); err != nil {

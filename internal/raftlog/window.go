@@ -11,6 +11,9 @@ import (
 // scattered among all the others', so that a [Read] takes a system call for each. Like a Read, every
 // Window must be run.
 type Window struct {
+	// Once says that nobody will read the stretch again, so the page cache need not keep it.
+	Once bool
+
 	segments *segments
 	// from <= to <= synced
 	from, to, synced int64
@@ -63,20 +66,29 @@ func (w *Window) Run(buf []byte, inTurn Pace) ([][]Entry, error) {
 	return all, nil
 }
 
+// onceStride is how much a window that is read once takes in a turn. Its node may be so busy that each turn is long in
+// coming, and the log would then grow as fast as it is read.
+const onceStride = windowAhead
+
 func (w *Window) fill(buf []byte, inTurn Pace) error {
 	var at cursor
 	defer at.close()
-	size := w.segments.size
+	size, stride := w.segments.size, int64(readAround)
+	if w.Once {
+		stride = onceStride
+	}
 	for pos := w.from; len(buf) > 0; {
 		f, err := at.seek(w.segments, pos, disk.Scattered)
 		if err != nil {
 			return err
 		}
 		off := pos % size
-		part := buf[:min(int64(len(buf)), size-off, readAround-off%readAround)]
+		part := buf[:min(int64(len(buf)), size-off, stride-off%stride)]
 		err = inTurn(func() error {
-			if off%readAround == 0 && off+windowAhead < size && pos+windowAhead+readAround <= w.synced {
-				f.Prefetch(off+windowAhead, readAround)
+			ahead := windowAhead + (off+readAround-1)&^(readAround-1)
+			end := min(windowAhead+off+int64(len(part)), size, w.synced-(pos-off)-readAround+1)
+			for ; ahead < end; ahead += readAround {
+				f.Prefetch(ahead, readAround)
 			}
 			if f.ReadCached(part, off) {
 				return nil
@@ -87,6 +99,9 @@ func (w *Window) fill(buf []byte, inTurn Pace) error {
 			return fmt.Errorf("%s: %w", w.segments.path(pos), err)
 		}
 		buf, pos = buf[len(part):], pos+int64(len(part))
+		if w.Once && (len(buf) == 0 || pos%size == 0) {
+			f.Evict((off + int64(len(part))) &^ (readAround - 1))
+		}
 	}
 	return nil
 }

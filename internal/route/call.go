@@ -58,6 +58,7 @@ type call struct {
 	arrived time.Duration
 	excused time.Duration // of its age, which a leader spent on it before being deposed
 	place   *place        // nil until the name is resolved
+	crowd   *crowding     // which counts it, from its first attempt on
 
 	// doubt is set once an attempt may have been applied, or may yet be. Only an inquiry clears it.
 	doubt bool
@@ -66,6 +67,8 @@ type call struct {
 	// background marks one of Flotilla's own that was begun after Drain, which does not wait for it.
 	background bool
 	final      bool // see [Router.MakeFinal]
+	// retriesStranded marks one that looks whether its database is still without a majority.
+	retriesStranded bool
 
 	unknown []database.Origin // attempts that await a verdict: see verdicts.go
 
@@ -140,6 +143,9 @@ func (r *Router) admit(c *call, now time.Duration) bool {
 // advance makes the call's next attempt, or has it wait for one.
 func (r *Router) advance(c *call, now time.Duration) {
 	if r.expire(c, now) || !r.resolve(c) || c.Stage == database.Visiting && r.visit(c, now) {
+		return
+	}
+	if r.refuseStranded(c, now) || r.refuseCrowded(c, now) {
 		return
 	}
 	if s := &c.place.search; len(c.asked) == 0 && !s.mayStartPass(now) {
@@ -222,6 +228,9 @@ func (r *Router) endPass(c *call, now time.Duration) {
 	if c.name != "" && (c.absent > 0 || overdue || c.refusal != "") {
 		r.refresh(c.name, c.place, now)
 	}
+	if c.refusal != "" { // which later calls may be given while this one looks for a detour
+		c.place.stranding.note(c.refusal, now)
+	}
 	if (overdue || c.refusal != "") && r.detour(c, now) {
 		return
 	}
@@ -236,7 +245,7 @@ func (r *Router) endPass(c *call, now time.Duration) {
 // detour tries the replicas that were out of reach again, through a node that need not have one.
 // It reports whether it does.
 func (r *Router) detour(c *call, now time.Duration) bool {
-	if len(c.unreached) == 0 || c.detours == 2 {
+	if len(c.unreached) == 0 || c.detours == 2 || c.detours == 1 && c.retriesStranded {
 		return false
 	}
 	if c.through == nil {
@@ -263,7 +272,7 @@ const noLeader = "the database has no leader that this node can reach"
 
 // found notes who has run a call, and sends on the calls that were waiting to know.
 func (r *Router) found(p *place, leader string) {
-	p.leader = leader
+	p.leader, p.stranding.why = leader, ""
 	if p.search != (search{}) {
 		p.search = search{}
 		r.resume(r.now(), func(c *call) bool { return c.place == p })
@@ -341,7 +350,9 @@ func (r *Router) settle(c *call, reply database.Reply) {
 		c.asked, c.absent, c.refusal = c.asked[:0], 0, ""
 		r.reached(c)
 	default:
-		reply.Leader = c.target
+		if reply.Leader = c.target; reply.Crowded() {
+			c.place.crowding.note(reply.Message, r.now())
+		}
 		r.finish(c, reply)
 		r.reached(c)
 		return
@@ -404,6 +415,9 @@ func (r *Router) expire(c *call, now time.Duration) bool {
 	case c.final:
 		r.refuse(c, "an operator cancelled the call")
 	case !r.hasTime(c, now):
+		if c.why == noLeader {
+			c.place.stranding.note(noLeader, now)
+		}
 		r.refuse(c, cmp.Or(c.why, "the database's leader did not answer"))
 	default:
 		return false
@@ -434,6 +448,7 @@ func (r *Router) finish(c *call, reply database.Reply) {
 		r.background--
 	}
 	r.bytes -= len(c.Body)
+	c.crowd.leave()
 	c.finished, c.reply = true, reply
 	r.later(c)
 }

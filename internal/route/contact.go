@@ -39,15 +39,16 @@ const (
 type contact struct {
 	name string
 
-	pending  map[uint64]*call // sent there, by attempt
-	answered time.Duration    // when we sent the latest message that it has answered
-	unheard  time.Duration    // when we first sent a call after its last answer; zero if never
-	lost     time.Duration    // when a link last broke; older messages vouch for nothing
-	inquired time.Duration    // when we last inquired
-	silent   time.Duration    // when we made the oldest unanswered inquiry; zero if none
-	fitAt    time.Duration    // when it was last found fit, with calls pending
-	givenUp  bool             // it is unfit, and the calls that waited for it have been told
-	via      *contact         // a node that could reach it when we could not
+	pending     map[uint64]*call // sent there, by attempt
+	answered    time.Duration    // when we sent the latest message that it has answered
+	unheard     time.Duration    // when we first sent a call after its last answer; zero if never
+	lost        time.Duration    // when a link last broke; older messages vouch for nothing
+	inquired    time.Duration    // when we last inquired
+	silent      time.Duration    // when we made the oldest unanswered inquiry; zero if none
+	fitAt       time.Duration    // when it was last found fit, with calls pending
+	givenUp     bool             // it is unfit, and the calls that waited for it have been told
+	ignoredPoll time.Duration    // when it last left one unanswered
+	via         *contact         // a node that could reach it when we could not
 
 	serving map[uint64]struct{} // its calls that are running here
 	seen    time.Duration       // when we last answered it, after which it may send calls
@@ -265,11 +266,21 @@ func (r *Router) giveUp(p *contact, now time.Duration) {
 	}
 }
 
+// PeerDown says that the engine has just taken a node for down. The calls that wait for it go on at once.
+func (r *Router) PeerDown() {
+	r.mu.Lock()
+	defer r.unlock()
+	if now := r.now(); r.calls > 0 {
+		r.sweepBy(now, now)
+	}
+}
+
 // sweepBy makes sure that sweep runs no later than due.
 func (r *Router) sweepBy(now, due time.Duration) {
 	if r.sweepDue == 0 || due < r.sweepDue {
 		r.sweepDue = due
-		r.sweeper.Reset(due - now)
+		// In a synctest bubble a timer that is due at once can crash the race detector: see journal/decisions/ci.md.
+		r.sweeper.Reset(max(due-now, 1))
 	}
 }
 

@@ -33,6 +33,8 @@ type place struct {
 	position   receipts.Position // the latest that a leader has told,
 	positionOf string            // and that leader
 	search     search
+	stranding  stranding
+	crowding   crowding
 	refreshed  time.Duration
 	stale      bool // the name may no longer mean this group
 }
@@ -86,7 +88,8 @@ func (r *Router) resolve(c *call) bool {
 	if c.place == nil || c.place.stale {
 		p := r.names.get(c.name)
 		if p == nil || p.stale {
-			if l := r.lookUp(c.name); l.started == 0 {
+			l, isNew := r.lookupOf(c.name)
+			if l.started == 0 {
 				l.waiters = append(l.waiters, c)
 			} else {
 				l.late = append(l.late, c)
@@ -94,6 +97,10 @@ func (r *Router) resolve(c *call) bool {
 			c.why = "the directory did not answer"
 			now := r.now()
 			r.sweepBy(now, now+inquireAfter)
+			// A call that has met any trouble goes by the directory.
+			if first := c.place == nil && c.passes == 0; isNew && !(first && r.beginPoll(l, now)) {
+				r.enqueue(l)
+			}
 			return false
 		}
 		c.place = p
@@ -109,41 +116,62 @@ func (r *Router) resolve(c *call) bool {
 }
 
 type lookups struct {
-	byName  map[string]*lookup // queued or running
+	byName  map[string]*lookup // polling, queued or running
+	polls   map[uint64]*poll   // by id
 	queue   []*lookup
 	running int
 	workers sync.WaitGroup
 }
 
-// A lookup is one question to the directory, shared by all calls to that name.
+// A lookup is one search for a name, by a poll and then in the directory, shared by all calls to that name.
 type lookup struct {
 	name    string
-	waiters []*call // those that came before it started
+	waiters []*call // those that came before the directory was asked
 	late    []*call // the others
 	started time.Duration
+	poll    *poll // while that runs
+	// outdated is set if the name has been forgotten since it started, so that the directory's answer may be from before.
+	outdated bool
 }
 
 // refresh checks a route with the directory, while calls go on using it.
 func (r *Router) refresh(name string, p *place, now time.Duration) {
 	if now-p.refreshed >= refreshEvery && len(r.lookups.queue) < maxCalls {
 		p.refreshed = now
-		r.lookUp(name)
+		if l, isNew := r.lookupOf(name); isNew {
+			r.enqueue(l)
+		}
 	}
 }
 
-func (r *Router) lookUp(name string) *lookup {
-	ls := &r.lookups
-	l := ls.byName[name]
-	if l == nil {
-		l = &lookup{name: name}
-		ls.byName[name] = l
-		ls.queue = append(ls.queue, l)
-		if ls.running < maxLookups {
-			ls.running++
-			ls.workers.Go(r.workOffLookups)
-		}
+// lookupOf returns a name's lookup. The caller must poll for a new one, or enqueue it.
+func (r *Router) lookupOf(name string) (l *lookup, isNew bool) {
+	if l = r.lookups.byName[name]; l != nil {
+		return l, false
 	}
-	return l
+	l = &lookup{name: name}
+	r.lookups.byName[name] = l
+	return l, true
+}
+
+func (r *Router) enqueue(l *lookup) {
+	ls := &r.lookups
+	ls.queue = append(ls.queue, l)
+	if ls.running < maxLookups && !r.closed {
+		ls.running++
+		ls.workers.Go(r.workOffLookups)
+	}
+}
+
+// outdateLookup keeps whatever has been asked about a name from giving it a route.
+func (r *Router) outdateLookup(name string) {
+	switch l := r.lookups.byName[name]; {
+	case l == nil:
+	case l.poll != nil:
+		r.failPoll(l.poll)
+	case l.started != 0:
+		l.outdated = true
+	}
 }
 
 func (r *Router) workOffLookups() {
@@ -173,7 +201,7 @@ func (r *Router) workOffLookups() {
 func (r *Router) lookedUp(l *lookup, route Route, err error) {
 	r.metrics.lookups.Inc()
 	now, missing := r.now(), errors.Is(err, ErrNotFound)
-	if err == nil {
+	if err == nil && !l.outdated {
 		r.learn(l.name, route).refreshed = l.started
 	} else if missing {
 		r.forget(l.name)
@@ -196,13 +224,14 @@ func (r *Router) lookedUp(l *lookup, route Route, err error) {
 // expireLookups ends the calls that have waited too long, and the queued lookups that only they
 // wanted.
 func (r *Router) expireLookups(now time.Duration) {
+	r.expirePolls(now)
 	ls := &r.lookups
 	expired := func(c *call) bool { return r.expire(c, now) }
 	for name, l := range ls.byName {
 		wanted := len(l.waiters) > 0
 		l.waiters = slices.DeleteFunc(l.waiters, expired)
 		l.late = slices.DeleteFunc(l.late, expired)
-		if wanted && len(l.waiters) == 0 && l.started == 0 {
+		if wanted && len(l.waiters) == 0 && l.started == 0 && l.poll == nil {
 			delete(ls.byName, name)
 		}
 	}

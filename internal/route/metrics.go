@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	forwarded, relayed, retries, lookups, refused, unknown prometheus.Counter
+	forwarded, relayed, retries, lookups, polled, refused, unknown prometheus.Counter
 }
 
 func newMetrics(r *Router, registerer prometheus.Registerer) metrics {
@@ -26,6 +26,7 @@ func newMetrics(r *Router, registerer prometheus.Registerer) metrics {
 		relayed:   counter("relayed_total", "Attempts sent through a third node."),
 		retries:   counter("retries_total", "Attempts that did not reach a leader."),
 		lookups:   counter("lookups_total", "Names looked up in the directory."),
+		polled:    counter("polled_total", "Names whose cell gave the route, without the directory."),
 		refused:   counter("not_applied_total", "Calls that ended in NOT_APPLIED."),
 		unknown:   counter("unknown_total", "Calls that ended in OUTCOME_UNKNOWN."),
 	}

@@ -6,7 +6,8 @@
 // the call ends either in a recorded result or in Unknown, unless a leader proves that attempt void
 // (ticket.go). settle, in call.go, is the whole rule.
 //
-// Routes and leaders are hints. A wrong one costs a hop, because only a leader runs anything,
+// A name's route comes from a poll of its cell (poll.go), or else from the directory. Routes and leaders are hints.
+// A wrong one costs a hop, because only a leader runs anything,
 // or lets another node run it (visit.go).
 //
 // No call has a goroutine or a timer. Calls move when a message arrives or the one sweep runs.
@@ -26,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 	"github.com/flotilla-db/flotilla/internal/route/billing"
@@ -67,6 +69,7 @@ type Host interface {
 	Peer(node string) multiraft.PeerState
 	PeersUp() []string
 	ReadsHang() bool
+	Look(group uint64, see func(multiraft.Status))
 }
 
 // Databases is what a Router needs of a database.Manager.
@@ -112,7 +115,7 @@ type Router struct {
 	book      billing.Book
 
 	// mu guards all below, and every call, place and contact. Release it with unlock.
-	mu               sync.Mutex
+	mu               machine.Mutex
 	draining, closed bool
 	calls            int // admitted and not finished
 	background       int // those of them that Drain does not wait for
@@ -127,6 +130,8 @@ type Router struct {
 	names      cache[string]
 	groups     cache[uint64] // for SubmitTo
 	lookups    lookups
+	cells      Cells
+	listings   listings
 	contacts   map[string]*contact
 	here       map[uint64]*call // at this node's Databases, by attempt
 	hangsSince time.Duration    // zero unless its reads hang
@@ -156,7 +161,7 @@ func New(o Options) *Router {
 		keyTrust:  cmp.Or(o.KeyLifetime, time.Minute) / 2,
 		firstID:   first, lastID: first, lastUnsure: map[string]uint64{},
 		lastTicket: receipts.ID{Origin: rand.Uint64()},
-		lookups:    lookups{byName: map[string]*lookup{}},
+		lookups:    lookups{byName: map[string]*lookup{}, polls: map[uint64]*poll{}},
 		here:       map[uint64]*call{},
 		contacts:   map[string]*contact{},
 	}
@@ -217,21 +222,24 @@ func (r *Router) Learn(name string, route Route, leader string) {
 	}
 }
 
-// Forget makes the next call to a database ask the directory.
+// Forget makes the next call to a database look for it anew. Nothing that was asked before counts for that.
 func (r *Router) Forget(name string) {
 	r.mu.Lock()
 	defer r.unlock()
 	r.forget(name)
+	r.listings.forget(name)
+	r.outdateLookup(name)
 }
 
-// ForgetWhere is Forget for every name that matches. match must not call the Router.
+// ForgetWhere is Forget for every name that matches, but leaves the listings to [Router.SetCells]. match must not call the Router.
 func (r *Router) ForgetWhere(match func(name string) bool) {
 	r.mu.Lock()
 	defer r.unlock()
 	names := slices.AppendSeq(slices.Collect(maps.Keys(r.names.newer)), maps.Keys(r.names.older))
-	for _, name := range names {
+	for _, name := range slices.AppendSeq(names, maps.Keys(r.lookups.byName)) {
 		if match(name) {
 			r.forget(name)
+			r.outdateLookup(name)
 		}
 	}
 }

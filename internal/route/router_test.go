@@ -517,10 +517,7 @@ func TestEveryAnswerIsTrueUnderRandomFaults(t *testing.T) {
 			time.Sleep(time.Minute)
 			for i, o := range outcomes {
 				r, n := <-o.replies, w.applied(fmt.Sprint(i))
-				ok := r.Status == database.OK && n == 1 && string(r.Body) == fmt.Sprint(i)
-				ok = ok || r.Status == database.NotApplied && n == 0
-				ok = ok || r.Status == database.Unknown && n <= 1
-				if !ok {
+				if !isTrue(r, n, fmt.Sprint(i)) {
 					w.t.Fatalf("seed %d: call %d: %v, applied %d times", seed, i, r.Status, n)
 				}
 			}
@@ -532,6 +529,8 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&callMessage{id: 1, onward: "a", call: keyed}).appendHeader(nil))
 	f.Add((&replyMessage{id: 1, reply: unanswered}).appendHeader(nil))
 	f.Add((&noteMessage{kind: kindReport, ids: []uint64{1}}).append(nil))
+	f.Add((&question{id: 1, stamp: 2, name: "db"}).append(nil))
+	f.Add((&answer{id: 1, agrees: true, claim: claim{Route: Route{Group: 1, Nodes: []string{"a", "b"}}}}).append(nil))
 	decode := func(msg []byte) (decoded any, encoded []byte, ok bool) {
 		d := newDecoder(msg)
 		switch kind := d.kind(); kind {
@@ -541,6 +540,12 @@ func FuzzMessages(f *testing.F) {
 		case kindReply:
 			m := d.reply()
 			return m, append(m.appendHeader(nil), m.reply.Body...), d.ok
+		case kindPoll:
+			q := d.question()
+			return q, q.append(nil), d.ok
+		case kindAnswer:
+			a := d.answer()
+			return a, a.append(nil), d.ok
 		default:
 			m := d.note(kind)
 			return m, m.append(nil), d.ok

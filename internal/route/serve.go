@@ -28,6 +28,18 @@ func (r *Router) receive(from string, msg []byte) {
 			r.replied(r.contact(from), m)
 			r.unlock()
 		}
+	case kindPoll:
+		if q := d.question(); d.ok {
+			r.mu.Lock()
+			r.asked(r.contact(from), q)
+			r.unlock()
+		}
+	case kindAnswer:
+		if a := d.answer(); d.ok {
+			r.mu.Lock()
+			r.answered(from, a)
+			r.unlock()
+		}
 	default:
 		if m := d.note(kind); d.ok {
 			r.mu.Lock()

@@ -16,6 +16,8 @@ import (
 //
 //	call   | version | kind | id u64 | group u64 | issued u64 | Kind | Stage | flags | key | onward | [referral] | [ticket] | [token] | body
 //	reply  | version | kind | id u64 | Status | flags | leader | message | [referral] | [position] | body
+//	poll   | version | kind | id u64 | stamp u64 | name
+//	answer | version | kind | id u64 | agrees | group u64 | position | node ...
 //	others | version | kind | stamp u64 | id u64 ...
 //
 // A Visiting call and a Referred reply have a referral: index u64 | rescue u64 | backlog u64.
@@ -31,6 +33,8 @@ const (
 	kindMoved       // the replies to these come on Bulk
 	kindBulkInquiry // as kindInquiry, of calls that are on Bulk
 	kindBulkReport
+	kindPoll // from format.Fourth on, as is its answer: see poll.go
+	kindAnswer
 )
 
 // A call or a reply with a larger body than this goes on Bulk, where small ones do not wait for it.
@@ -51,6 +55,10 @@ const (
 	flagTicket
 	flagPosition
 	flagToken
+	flagOwnClient // from format.Fourth on, as are those below
+	flagService
+	flagNoDDL = flagRecorded // which only replies have
+	flagFeed  = flagPosition // likewise
 )
 
 var le = binary.LittleEndian
@@ -79,12 +87,14 @@ type noteMessage struct {
 // appendHeader appends all but the body.
 func (m *callMessage) appendHeader(b []byte) []byte {
 	c := &m.call
+	hasFeed := c.Actor != "" || c.FeedOrder != ""
 	b = le.AppendUint64(append(b, format.Call, kindCall), m.id)
 	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.Epoch))
 	b = le.AppendUint64(b, uint64(c.Token.Digest))
 	b = append(b, byte(c.Kind), byte(c.Stage),
 		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.HasTicket(), flagTicket)|
-			flag(c.Token.ExpiresAt != 0, flagToken))
+			flag(c.Token.ExpiresAt != 0, flagToken)|flag(c.OwnClient, flagOwnClient)|
+			flag(c.Service, flagService)|flag(c.NoDDL, flagNoDDL)|flag(hasFeed, flagFeed))
 	if b = appendText(appendText(b, c.Key), m.onward); c.Stage == database.Visiting {
 		b = appendReferral(b, c.Referral)
 	}
@@ -94,6 +104,9 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 	if t := &c.Token; t.ExpiresAt != 0 {
 		b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(t.Stem)), uint64(t.ExpiresAt)), uint64(m.clock))
 		b = append(b, flag(t.EarlierAdmin, 1))
+	}
+	if hasFeed {
+		b = appendText(appendText(b, c.Actor), c.FeedOrder)
 	}
 	return b
 }
@@ -123,6 +136,19 @@ func (m *noteMessage) append(b []byte) []byte {
 	b = le.AppendUint64(append(b, format.Call, m.kind), uint64(m.stamp))
 	for _, id := range m.ids {
 		b = le.AppendUint64(b, id)
+	}
+	return b
+}
+
+func (q *question) append(b []byte) []byte {
+	return appendText(le.AppendUint64(le.AppendUint64(append(b, format.Call, kindPoll), q.id), q.stamp), q.name)
+}
+
+func (a *answer) append(b []byte) []byte {
+	b = append(le.AppendUint64(append(b, format.Call, kindAnswer), a.id), flag(a.agrees, 1))
+	b = appendPosition(le.AppendUint64(b, a.claim.Group), a.claim.position)
+	for _, node := range a.claim.Nodes {
+		b = appendText(b, node)
 	}
 	return b
 }
@@ -192,7 +218,8 @@ func (d *decoder) call() (m callMessage) {
 	m.id, c.Group, c.Epoch, c.Token.Digest = d.u64(), d.u64(), int64(d.u64()), auth.Digest(d.u64())
 	c.Kind, c.Stage = database.Kind(d.u8()), database.Stage(d.u8())
 	flags := d.u8()
-	c.ReadOnly, c.System = flags&flagReadOnly != 0, flags&flagSystem != 0
+	c.ReadOnly, c.System, c.OwnClient = flags&flagReadOnly != 0, flags&flagSystem != 0, flags&flagOwnClient != 0
+	c.Service, c.NoDDL = flags&flagService != 0, flags&flagNoDDL != 0
 	c.Key, m.onward = d.text(), d.text()
 	if c.Stage == database.Visiting {
 		c.Referral = d.referral()
@@ -204,9 +231,12 @@ func (d *decoder) call() (m callMessage) {
 		t.Stem, t.ExpiresAt, m.clock, t.EarlierAdmin = auth.Digest(d.u64()), int64(d.u64()), int64(d.u64()), d.u8() != 0
 		d.require(t.ExpiresAt != 0)
 	}
+	if flags&flagFeed != 0 {
+		c.Actor, c.FeedOrder = d.text(), d.text()
+		d.require(c.Actor != "" || c.FeedOrder != "")
+	}
 	c.Body = d.rest
-	d.require(c.Kind <= database.Socket && c.Stage <= database.Inquiring &&
-		flags&^(flagReadOnly|flagSystem|flagTicket|flagToken) == 0)
+	d.require(c.Kind <= database.Socket && c.Stage <= database.Inquiring)
 	return m
 }
 
@@ -224,6 +254,16 @@ func (d *decoder) reply() (m replyMessage) {
 	m.reply.Body = d.rest
 	d.require(m.reply.Status <= database.Void && flags&^(flagRecorded|flagPosition) == 0)
 	return m
+}
+
+func (d *decoder) question() question { return question{id: d.u64(), stamp: d.u64(), name: d.text()} }
+
+func (d *decoder) answer() (a answer) {
+	a.id, a.agrees, a.claim.Group, a.claim.position = d.u64(), d.u8() != 0, d.u64(), d.position()
+	for d.ok && len(d.rest) > 0 {
+		a.claim.Nodes = append(a.claim.Nodes, d.text())
+	}
+	return a
 }
 
 func (d *decoder) note(kind byte) noteMessage {

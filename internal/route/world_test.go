@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
@@ -30,9 +32,12 @@ type world struct {
 	lookupErr error
 	lookupLag time.Duration // between reading the directory and answering
 	lookups   int
+	// losses is that of the latest map, which has a, b and c as the one cell.
+	losses uint64
 }
 
 type group struct {
+	name    string
 	nodes   []string
 	leader  string
 	deleted bool
@@ -56,11 +61,12 @@ type delivery struct {
 
 type node struct {
 	*Router
-	w       *world
-	name    string
-	inbox   chan delivery
-	handler func(string, []byte)
-	onBreak func(string)
+	w        *world
+	name     string
+	inbox    chan delivery
+	handler  func(string, []byte)
+	onBreak  func(string)
+	registry *prometheus.Registry
 
 	unfit bool // in the eyes of the others' engines
 	calls int
@@ -97,7 +103,8 @@ func simulate(t *testing.T, test func(w *world)) {
 }
 
 func (n *node) boot() {
-	n.Router = New(Options{Name: n.name, Host: n, Databases: replicas{n}, Transport: n})
+	n.registry = prometheus.NewRegistry()
+	n.Router = New(Options{Name: n.name, Host: n, Databases: replicas{n}, Transport: n, Registerer: n.registry})
 	n.withoutTickets = true
 	n.SetDirectory(n.w)
 }
@@ -113,7 +120,7 @@ func (w *world) change(f func()) {
 func (w *world) create(name string, id uint64, nodes ...string) {
 	w.routes[name] = Route{Group: id, Nodes: nodes}
 	w.groups[id] = &group{
-		nodes: nodes, leader: nodes[0], applied: map[string]int{}, keys: map[string][]byte{},
+		name: name, nodes: nodes, leader: nodes[0], applied: map[string]int{}, keys: map[string][]byte{},
 	}
 }
 
@@ -151,7 +158,7 @@ func (w *world) Lookup(ctx context.Context, name string) (Route, error) {
 	err, lag := w.lookupErr, w.lookupLag
 	w.mu.Unlock()
 	select {
-	case <-time.After(lag):
+	case <-after(lag):
 	case <-ctx.Done():
 		return Route{}, ctx.Err()
 	}
@@ -172,6 +179,21 @@ func (n *node) Peer(name string) multiraft.PeerState {
 		return multiraft.PeerDown
 	}
 	return multiraft.PeerUnknown
+}
+
+func (n *node) Look(id uint64, see func(multiraft.Status)) {
+	go func() {
+		var s multiraft.Status
+		n.w.mu.Lock()
+		if g := n.w.groups[id]; g != nil && slices.Contains(g.nodes, n.name) {
+			s = multiraft.Status{Group: id, Leading: g.leader == n.name, Config: multiraft.Config{Name: g.name, Deleted: g.deleted}}
+			for _, node := range g.nodes {
+				s.Config.Members = append(s.Config.Members, multiraft.Member{Node: node})
+			}
+		}
+		n.w.mu.Unlock()
+		see(s)
+	}()
 }
 
 func (n *node) PeersUp() (up []string) {
@@ -207,7 +229,7 @@ func (n *node) deliver() {
 		select {
 		case d := <-n.inbox:
 			select {
-			case <-time.After(time.Until(d.due)):
+			case <-after(time.Until(d.due)):
 			case <-n.w.ended:
 				return
 			}
@@ -220,6 +242,16 @@ func (n *node) deliver() {
 			return
 		}
 	}
+}
+
+// after is time.After without a timer that is due at once, which can crash the race detector in a bubble.
+func after(d time.Duration) <-chan time.Time {
+	if d > 0 {
+		return time.After(d)
+	}
+	now := make(chan time.Time, 1)
+	now <- time.Now()
+	return now
 }
 
 type replicas struct{ *node }

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +38,8 @@ type backedScene struct {
 	savers map[*node]*simSaver
 	// spools outlast their processes, if there are any.
 	spools map[*node]*disk.Mem
+	// asksFormer lets a leader mend from the reserves of nodes that the database has left.
+	asksFormer bool
 }
 
 // A simSaver is also its own [saver.Source].
@@ -44,6 +48,9 @@ type simSaver struct {
 	s    *backedScene
 	p    *process
 	kill func()
+	// buffer belongs to whoever has the turn.
+	buffer   *commit.Buffer
+	diskFull atomic.Bool
 }
 
 func performBacked(t *testing.T, script func(*backedScene)) {
@@ -98,6 +105,9 @@ func (s *backedScene) pass(d time.Duration) {
 			if s.savers[n] == nil && n.process != nil {
 				s.startSaver(n)
 			}
+			if n.process != nil {
+				s.savers[n].diskFull.Store(n.stats().DiskFull)
+			}
 		}
 		s.run(step)
 		s.turn.Unlock()
@@ -107,13 +117,19 @@ func (s *backedScene) pass(d time.Duration) {
 }
 
 func (s *backedScene) startSaver(n *node) {
-	ctx, kill := context.WithCancel(s.t.Context())
-	source := &simSaver{s: s, p: n.process, kill: kill}
+	ctx, cancel := context.WithCancel(s.t.Context())
+	source := &simSaver{s: s, p: n.process}
+	source.kill = func() {
+		if source.buffer != nil { // a process that is killed makes no last pack
+			source.buffer.Take()
+		}
+		cancel()
+	}
 	source.Saver = saver.New(saver.Options{
 		Archive: s.archive.Location(), Node: n.name, Source: source, Log: slog.New(slog.DiscardHandler),
 		Spool:      backup.SpoolDisk{FS: cmp.Or(s.spools[n], disk.NewMem(nil)), Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
 		SpoolLimit: 1 << 20, Spare: func() int64 {
-			if ctx.Err() != nil { // a process that is killed makes no last pack
+			if ctx.Err() != nil || source.diskFull.Load() {
 				return 0
 			}
 			return 1 << 30
@@ -168,7 +184,7 @@ func (v *simSaver) Replicas() (all []saver.Replica) {
 }
 
 func (v *simSaver) Tap(b *commit.Buffer) {
-	v.on(func(e *multiraft.Engine) error { e.Tap(b); return nil })
+	v.on(func(e *multiraft.Engine) error { e.Tap(b); v.buffer = b; return nil })
 }
 
 func (v *simSaver) Retain(r commit.Retention) {
@@ -248,7 +264,20 @@ func (v *simSaver) MendElsewhere(ctx context.Context, group uint64, head backup.
 	return nil
 }
 
-func (v *simSaver) MendFromFormer(context.Context, uint64, backup.Point) *backup.Object { return nil }
+func (v *simSaver) MendFromFormer(ctx context.Context, group uint64, head backup.Point) *backup.Object {
+	v.s.turn.Lock()
+	savers := slices.Collect(maps.Values(v.s.savers))
+	if !v.s.asksFormer {
+		savers = nil
+	}
+	v.s.turn.Unlock()
+	for _, other := range savers {
+		if o, err := other.MendFrom(ctx, group, head); o != nil && err == nil {
+			return o
+		}
+	}
+	return nil
+}
 
 func (v *simSaver) Confirm(ctx context.Context, group uint64) error {
 	return v.ask(ctx, func(e *multiraft.Engine, done func(error)) {

@@ -11,7 +11,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // In these scenes run is time that passes only for the nodes: their savers are as late as the scene likes.
@@ -169,7 +168,6 @@ func TestAStoreThatIsAwayHoldsNoLogAndNoMove(t *testing.T) {
 
 func TestNoGapFromDisksThatFallBelowTheirReserve(t *testing.T) {
 	inParallel(t)
-	var broken error
 	performBackedSeed(t, 0, func(s *backedScene) {
 		s.limits.Reserve = s.limits.Log
 		s.restart(s.nodes...)
@@ -183,9 +181,93 @@ func TestNoGapFromDisksThatFallBelowTheirReserve(t *testing.T) {
 			n.makeRoom()
 		}
 		s.restart(s.nodes...)
-		broken = s.findGap()
+		s.expectNoGap()
 	})
-	knownbug.Expect(t, "full-disks-and-a-kill-leave-a-gap", broken)
+}
+
+// fillDisks leaves the database's nodes room for writes in place, and for no spool.
+func (s *backedScene) fillDisks() {
+	s.limits.Reserve = s.limits.Log
+	s.restart(s.nodes...)
+	s.makeLeader(s.a)
+	s.expect(s.finish(s.restoreInPlace(s.a, rewritten, func() {})), nil)
+	s.pass(15 * time.Second)
+	s.leave(-s.limits.Reserve/8, s.nodes...)
+	s.pass(time.Second)
+	s.check(s.a.stats().DiskFull, "the disk has room")
+}
+
+const rewritten = 200 << 10
+
+// rewrite changes every block of the database so often, and returns the longest wait for that.
+func (s *backedScene) rewrite(times int) (longest time.Duration) {
+	for range times {
+		began := s.now
+		for s.err == nil && !s.rewriteOnce() {
+			s.check(s.now < began+time.Minute, "writes are refused for good")
+		}
+		longest = max(longest, s.now-began)
+	}
+	return longest
+}
+
+func (s *backedScene) rewriteOnce() bool {
+	leader := s.leader()
+	answer := s.restoreInPlace(leader, rewritten, func() {})
+	for s.pass(50 * time.Millisecond); *answer == errUnanswered && s.err == nil; {
+		s.pass(50 * time.Millisecond)
+	}
+	return *answer == nil
+}
+
+func TestNoGapFromHeavyWritesAndKillsOnFullDisks(t *testing.T) {
+	inParallel(t)
+	performBackedSeed(t, 0, func(s *backedScene) {
+		s.fillDisks()
+		before := s.a.stats().LogDiskBytes
+		for range 2 {
+			s.check(s.rewrite(60) < 2*time.Second, "a write has waited for longer than an upload")
+			s.check(s.a.stats().LogDiskBytes <= before+s.limits.Segment, "the log has grown")
+			leader := s.leader()
+			leader.crash(false)
+			leader.boot()
+			s.pass(3 * time.Second)
+		}
+		for _, n := range s.nodes {
+			n.makeRoom()
+		}
+		s.expectNoGap()
+	})
+}
+
+func TestWritesGoOnOnFullDisksWhileTheStoreIsAway(t *testing.T) {
+	inParallel(t)
+	performBackedSeed(t, 0, func(s *backedScene) {
+		s.fillDisks()
+		s.expect(os.RemoveAll(s.bucket), nil)
+		s.check(s.rewrite(100) < 2*time.Second, "a write has waited for the store")
+	})
+}
+
+// Only the first three logs have had the change, and the leader that made it is lost for good.
+func TestNoGapFromQuickMovesWhileTheStoreIsAway(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.asksFormer = true
+		s.pass(10 * time.Second)
+		s.expect(os.Rename(s.bucket, s.bucket+".away"), nil)
+		s.awaitWrite(s.db)
+		s.pass(75 * time.Second) // after which nothing is held for it
+		s.makeLeader(s.a)
+		s.awaitWrite(s.db)
+		for _, to := range [][]*node{{s.a, s.c, s.d}, {s.a, s.d, s.b}} {
+			s.move(s.a, to...)
+			s.pass(300 * time.Millisecond)
+		}
+		s.a.crash(false)
+		s.pass(5 * time.Second)
+		s.expect(os.Rename(s.bucket+".away", s.bucket), nil)
+		s.expectNoGap()
+	})
 }
 
 func TestNoGapFromCleanStops(t *testing.T) {
@@ -254,6 +336,28 @@ func TestNoGapFromKillsAndMovesAtRandom(t *testing.T) {
 			}
 			s.pass(s.aroundMillis(100, 3000))
 		}
+		s.expectNoGap()
+	})
+}
+
+// Only b is left with the last changes, has no room to copy them, and for a while finds no leader to save them.
+func TestNoGapFromFullDisksThatHaveNoLeader(t *testing.T) {
+	inParallel(t)
+	performBackedSeed(t, 0, func(s *backedScene) {
+		s.fillDisks()
+		s.rewrite(10)
+		s.pass(10 * time.Second)
+		s.makeLeader(s.a)
+		s.c.crash(false)
+		for s.err == nil && s.finish(s.restoreInPlace(s.a, rewritten, func() {})) == nil { // until the logs are full
+		}
+		s.run(time.Second) // in which b hears of the commits
+		s.a.crash(false)
+		s.pass(25 * time.Second)
+		for _, n := range s.nodes {
+			n.makeRoom()
+		}
+		s.c.boot()
 		s.expectNoGap()
 	})
 }

@@ -15,6 +15,7 @@ func TestAReplicaOnItsWayAsideDoesNotCountAsDamaged(t *testing.T) {
 			s.check(e.Stats().Damaged == 0, "it counts as damaged")
 		}), nil)
 		s.writeAtOneOf(s.a, s.b)
-		s.mend(s.c, s.a)
+		s.awaitPlacement(s.db) // until then the group has no node to spare
+		s.awaitLevel(s.db)
 	})
 }

@@ -26,6 +26,8 @@ func TestLateAnswersConfirmNoLaterReadThatKeepersEcho(t *testing.T) {
 		late := s.link(s.b, s.a).held
 		s.link(s.b, s.a).held = nil
 		s.cut(s.a, s.b, s.c)
+		s.resetLink(s.b, s.a) // so that they elect before a has missed them, and refuses the read at once
+		s.resetLink(s.c, s.a)
 		s.writeAtOneOf(s.b, s.c)
 		read := s.begin(s.a, s.db, call{})
 		s.run(5 * time.Millisecond)

@@ -8,7 +8,10 @@ import (
 
 // Nodes keep no replica loaded that could be dormant. Storms are short, some have no clients, and between them
 // is a calm in which the groups come to rest.
-func TestStormsOverDormantReplicas(t *testing.T) {
+func TestStormsOverDormantReplicas(t *testing.T) { underBothRules(t, stormOverDormantReplicas) }
+
+func stormOverDormantReplicas(t *testing.T, trusting bool) {
+	inParallel(t)
 	followers, leaders := 0, 0
 	for seed := *first; seed < *first+*seeds/20; seed++ {
 		rng := rand.New(rand.NewPCG(seed, 0))
@@ -17,6 +20,7 @@ func TestStormsOverDormantReplicas(t *testing.T) {
 			continue
 		}
 		s.limits.Loaded, s.inquires, s.climax, s.storm = -1, true, "", 2*time.Second
+		s.trusting = trusting
 		w := newWorld(rng, s, nil)
 		result := w.play(func() {
 			w.start()

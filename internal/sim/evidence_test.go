@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -151,46 +152,42 @@ func (s *scene) stopInTurn(pause time.Duration, nodes ...*node) {
 
 // a and b need no operator for their starts, since only one of their keepers is silent.
 func TestRefusedDialsAreNoEvidenceThatPeersAreStillStopped(t *testing.T) {
-	performAmongFive(t, func(s *scene) {
-		s.awaitSilence()
-		s.stopInTurn(0, s.a, s.b)
-		s.firewall(s.c)
-		s.a.boot()
-		s.b.boot()
-		s.writeAtOneOf(s.a, s.b)
-		s.terminate(s.c)
-		s.expectUnfinished(s.c)
-		s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
-		s.mend(s.c, s.nodes...)
-	})
+	for _, rule := range bothRules {
+		performAmongFive(t, rule(func(s *scene) {
+			s.awaitSilence()
+			s.stopInTurn(0, s.a, s.b)
+			s.firewall(s.c)
+			s.a.boot()
+			s.b.boot()
+			s.writeAtOneOf(s.a, s.b)
+			s.terminate(s.c)
+			s.expectUnfinished(s.c)
+			s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
+			s.mend(s.c, s.nodes...)
+		}))
+	}
 }
 
-// c cannot tell this from a cluster that is stopped one by one, so the others must not go on without it.
-func TestNodesThatReturnBehindAFirewallWaitForTheLastToStop(t *testing.T) {
-	performAmongFive(t, func(s *scene) {
-		others := []*node{s.a, s.b, s.d, s.nodes[4]}
-		s.rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		s.awaitSilence()
-		s.stopInTurn(0, others...)
-		s.firewall(s.c)
-		for _, n := range others {
-			n.boot()
-		}
-		s.run(20 * time.Second)
-		for _, n := range others {
-			s.check(len(n.stats().Awaited) > 0, n.name+" has started without c")
-		}
-		s.terminate(s.c)
-		s.shutDown(s.c)
-		s.awaitStop(s.c)
-
-		others[3].call(func(p *process) { p.engine.ConfirmDisk() })
-		s.writeAtOneOf(s.a, s.b)
-		s.mend(s.c, s.nodes...)
-	})
+// c cannot tell this from a cluster that is stopped one by one.
+func TestTheLastToStopIsNotCleanBesideNodesThatReturnBehindAFirewall(t *testing.T) {
+	for _, rule := range bothRules {
+		performAmongFive(t, rule(func(s *scene) {
+			others := []*node{s.a, s.b, s.d, s.nodes[4]}
+			s.rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+			s.awaitSilence()
+			s.stopInTurn(0, others...)
+			s.firewall(s.c)
+			s.heal(others...)
+			s.writeAtOneOf(s.a, s.b)
+			s.terminate(s.c)
+			s.expectUnfinished(s.c)
+			s.mend(s.c, s.nodes...)
+		}))
+	}
 }
 
-func TestFiveNodesThatStopInAnyGroupsAreAllClean(t *testing.T) {
+// Only the last two may lack evidence, since the three before them could have gone on by themselves.
+func TestFiveNodesThatStopInAnyGroupsAreCleanButForTheLast(t *testing.T) {
 	for seed := range 6 * *takes {
 		performSeedAmong(t, seed, 5, func(s *scene) {
 			for range 2 {
@@ -206,7 +203,11 @@ func TestFiveNodesThatStopInAnyGroupsAreAllClean(t *testing.T) {
 					}
 					s.terminate(some...)
 					s.shutDown(some...)
-					s.awaitExit(some...)
+					if len(nodes) >= 3 {
+						s.awaitExit(some...)
+					} else {
+						s.expectNoOldFileAt(some...)
+					}
 					s.run(pick(s.rng, 0, 100*time.Millisecond, 15*time.Second))
 					nodes = nodes[len(some):]
 				}
@@ -311,4 +312,37 @@ func TestStopKeepsADatabaseThatWasCreatedDuringIt(t *testing.T) {
 		_, has := s.c.status(late)
 		s.check(has && s.c.stats().SetAside == 0, "c has set its replica aside")
 	})
+}
+
+// Some nodes stop in turn, are started and confirmed behind a firewall, and take a write if they can. What the
+// others have heard of them is just what they hear when a cluster is stopped one by one.
+func TestStopIsNotCleanAfterPeersWereConfirmedBehindAFirewall(t *testing.T) {
+	for _, test := range []struct {
+		nodes, stopped int
+		written        bool
+	}{{3, 2, true}, {4, 2, false}, {4, 3, true}, {5, 2, false}, {5, 3, true}, {5, 4, true}} {
+		enactAmong(t, test.nodes, func(s *scene) {
+			stopped := slices.Concat(s.nodes[:2], s.nodes[3:])[:test.stopped]
+			s.awaitSilence()
+			s.stopInTurn(0, stopped...)
+			s.firewall(s.c)
+			for _, n := range s.nodes[3:] {
+				if !slices.Contains(stopped, n) {
+					s.cut(n, stopped...)
+					s.mend(n, s.c)
+				}
+			}
+			s.heal(stopped...)
+			s.run(2 * time.Second)
+			s.vouchFor(stopped...)
+			s.check(s.written(s.db) == test.written, "the confirmed nodes do not behave as the test assumes")
+			if s.terminate(s.c); test.written {
+				s.expectUnfinished(s.c)
+				s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
+			} else {
+				s.shutDown(s.c)
+				s.awaitStop(s.c)
+			}
+		})
+	}
 }

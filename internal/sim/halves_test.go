@@ -85,12 +85,16 @@ func (s *scene) startWith(dir string, nodes []*node, meanwhile ...func()) {
 
 // No witness is left to object. Replaying the old entries would write them over the newer files.
 func TestAllNodesStartWithOldLogs(t *testing.T) {
-	perform(t, func(s *scene) { s.startWith(datadir.Log, s.backUpAndGoOn()) })
+	for _, rule := range bothRules {
+		perform(t, rule(func(s *scene) { s.startWith(datadir.Log, s.backUpAndGoOn()) }))
+	}
 }
 
 // The old files fail their hashes, which says nothing against the real ones.
 func TestAllNodesStartWithOldFiles(t *testing.T) {
-	perform(t, func(s *scene) { s.startWith(datadir.Replicas, s.backUpAndGoOn()) })
+	for _, rule := range bothRules {
+		perform(t, rule(func(s *scene) { s.startWith(datadir.Replicas, s.backUpAndGoOn()) }))
+	}
 }
 
 // refuses checks that a stopped node will not start, and leaves its disk as it is.
@@ -131,20 +135,22 @@ func TestNodeStartsWithAnothersLog(t *testing.T) {
 // No file has had a checkpoint since the backup, so none shows that its log is old, and no witness
 // is left. The three would agree on a database that lacks the last write.
 func TestAllNodesStartWithLogsThatAreOneWriteOld(t *testing.T) {
-	perform(t, func(s *scene) {
-		s.strangers = true
-		s.restart(s.nodes...)
-		s.d.crash(false)
-		s.writeAtOneOf(s.a, s.b, s.c)
-		s.run(500 * time.Millisecond)
-		replicas := []*node{s.a, s.b, s.c}
-		for _, n := range replicas {
-			n.backup = n.disk.Clone()
-		}
-		s.writeAtOneOf(replicas...)
-		s.run(500 * time.Millisecond)
-		s.startWith(datadir.Log, replicas, func() { s.staysUnavailable(replicas...) })
-	})
+	for _, rule := range bothRules {
+		perform(t, rule(func(s *scene) {
+			s.strangers = true
+			s.restart(s.nodes...)
+			s.d.crash(false)
+			s.writeAtOneOf(s.a, s.b, s.c)
+			s.run(500 * time.Millisecond)
+			replicas := []*node{s.a, s.b, s.c}
+			for _, n := range replicas {
+				n.backup = n.disk.Clone()
+			}
+			s.writeAtOneOf(replicas...)
+			s.run(500 * time.Millisecond)
+			s.startWith(datadir.Log, replicas, func() { s.staysUnavailable(replicas...) })
+		}))
+	}
 }
 
 // Only b's peers know that its log is old, and their word takes a second to arrive. That log has

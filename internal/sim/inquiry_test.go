@@ -7,14 +7,18 @@ import (
 	"time"
 )
 
-var inquirySeeds = flag.Uint64("inquiry-seeds", 60, "how many seeds TestInquiriesTellTheTruth runs")
+var inquirySeeds = flag.Uint64("inquiry-seeds", 60, "how many seeds TestInquiriesTellTheTruth runs at least")
 
-func TestInquiriesTellTheTruth(t *testing.T) {
+func TestInquiriesTellTheTruth(t *testing.T) { underBothRules(t, inquireInStorms) }
+
+func inquireInStorms(t *testing.T, trusting bool) {
+	inParallel(t)
 	applied, absent := 0, 0
-	for seed := range *inquirySeeds {
+	// Only one inquiry in some hundreds finds its write absent.
+	for seed := uint64(0); seed < *inquirySeeds || absent == 0 && seed < 1000; seed++ {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		s := drawSettings(rng)
-		s.inquires, s.storm = true, min(s.storm, 4*time.Second)
+		s.inquires, s.trusting, s.storm = true, trusting, min(s.storm, 4*time.Second)
 		result := newWorld(rng, s, nil).weather()
 		if result.Err != nil {
 			t.Errorf("seed %d: %v", seed, result.Err)

@@ -98,10 +98,8 @@ type company struct {
 	leftAs      uint64
 	leftWith    int
 	leftWithout [maxNodes]bool
-	// outlivedBy is the only node that was not stopping when this one stopped, until they have met again.
-	outlivedBy *node
-	// saysLeaving is from its last frame.
-	saysLeaving bool
+	// keepers is the list in its last frame.
+	keepers []witness.Disk
 }
 
 func (p *process) noteCompany() {
@@ -116,11 +114,6 @@ func (p *process) noteCompany() {
 			fit++
 		}
 	}
-	if p.stopping {
-		n.noteStopping()
-	} else if n.outlivedBy != nil && n.upSince[n.outlivedBy.index] != 0 && now-n.upSince[n.outlivedBy.index] > steadyFor {
-		n.outlivedBy = nil
-	}
 	if fit >= 2 {
 		n.accompaniedAt = now
 	}
@@ -131,15 +124,6 @@ func (p *process) noteCompany() {
 	}
 	for i, since := range n.upSince {
 		n.stranded[i] = n.stranded[i] && !(fit >= 2 && since != 0 && now-since > steadyFor)
-	}
-}
-
-func (n *node) noteStopping() {
-	staying := slices.DeleteFunc(slices.Clone(n.w.nodes), func(peer *node) bool {
-		return peer.process == nil || peer.process.stopping || peer.saysLeaving
-	})
-	if len(staying) == 1 {
-		n.outlivedBy = staying[0]
 	}
 }
 
@@ -175,19 +159,55 @@ func (n *node) noteLeaving() {
 }
 
 // mayWaitFor reports whether more has happened than that one machine is sick or one disk lost, which needs no operator.
-// A start may wait if the node had fewer than three keepers, and had not yet dropped that one, or if all
-// but that one had been stopped. A node that runs may if it was once left with one.
+// A start may wait if the node had fewer than three keepers, and had not yet dropped that one, or if
+// another may be an old disk too. A node that runs may if it was once left with one.
 func (n *node) mayWaitFor(sick *node, starting bool) bool {
 	w := n.w
 	switch {
 	case w.strangers || w.strict || n.copies > 0:
 		return true
 	case starting:
-		return n.leftAs != n.incarnation || n.forgetful || n.stranded[sick.index] || n.outlivedBy == sick ||
-			n.leftWith < 3 && !n.leftWithout[sick.index]
+		return n.leftAs != n.incarnation || n.forgetful || n.stranded[sick.index] ||
+			n.leftWith < 3 && !n.leftWithout[sick.index] || n.startsInCompany(sick) || n.metAnHeir(sick)
 	}
 	return n.lonely || n.confirmed || w.replicas <= 2 // its first list may have had one
 }
+
+// startsInCompany reports whether the node's start cannot rely on another's word, since that one is starting too.
+func (n *node) startsInCompany(sick *node) bool {
+	return !n.w.trusting && slices.ContainsFunc(n.w.nodes, func(peer *node) bool {
+		return peer != n && peer != sick && peer.process != nil && !peer.stats().Checked
+	})
+}
+
+// metAnHeir reports whether some disk on the node's list has been found old or lost since, besides the sick one.
+func (n *node) metAnHeir(sick *node) bool {
+	return !n.w.trusting && slices.ContainsFunc(n.keepers, func(d witness.Disk) bool {
+		return d.Node != sick.name && n.w.node(d.Node).incarnation != d.Incarnation
+	})
+}
+
+// confirmCell has an operator confirm the nodes that have started together without one disk, so often. No other
+// wait is ended, and a disk that is spared, or may be old, is left to pass by itself.
+func (w *world) confirmCell(every time.Duration, while func() bool, spared ...*node) {
+	w.after(every, func() {
+		if !while() {
+			return
+		}
+		for _, n := range w.nodes {
+			if n.process == nil || n.mayBeOld() || len(n.keepers) < 3 || slices.Contains(spared, n) {
+				continue
+			}
+			if s := n.stats(); s.Unchecked && len(s.Awaited) == 1 && n.startsInCompany(w.node(s.Awaited[0].Node)) {
+				w.mark(cellConfirmed)
+				n.call(func(p *process) { _ = p.engine.ConfirmDisk() })
+			}
+		}
+		w.confirmCell(every, while, spared...)
+	})
+}
+
+const cellConfirmed = "operator confirmed nodes that started together"
 
 // mayRestore reports whether a restore of the node's disk is within the budget: since any other was
 // restored, all have been in touch, so that each has been checked and has told the others where it stands.
@@ -272,7 +292,8 @@ func (w *world) restoreWithout(n *node, silent []*node, least time.Duration) boo
 func (n *node) checkAdmission(h *wire.Header) {
 	disk, serves := h.Sender.Incarnation, h.Flags&wire.FlagStarting == 0
 	d := codec.NewDecoder(h.Declaration)
-	if n.hasKeepers = len(witness.DecodeDeclaration(&d).Keepers) > 0; n.withinBudget && n.hasKeepers &&
+	n.keepers = witness.DecodeDeclaration(&d).Keepers
+	if n.hasKeepers = len(n.keepers) > 0; n.withinBudget && n.hasKeepers &&
 		h.Sender.Position < n.counted[disk] {
 		n.old = disk
 		n.w.mark("restored disk lacks a promise")

@@ -68,28 +68,10 @@ func breach(broken bool, how string) error {
 	return nil
 }
 
-func TestNoWriteIsLostToTwoRestoresBesideADeadMachine(t *testing.T) {
-	knownbug.Expect(t, "two-restored-disks-of-five-lose-writes", breachAmong(t, 5, func(s *scene) error {
-		acknowledged := s.restoreTwoOfFive(s.a)
-		return breach(s.written(s.db) && !s.db.tip.extends(acknowledged), "the database goes on without a write")
-	}))
-}
-
-func TestStopIsNotCleanAfterPeersWereConfirmedBehindAFirewall(t *testing.T) {
-	knownbug.Expect(t, "stop-behind-a-rejecting-firewall-exits-0", breachAmong(t, 3, func(s *scene) error {
-		s.awaitSilence()
-		s.stopInTurn(0, s.a, s.b)
-		s.firewall(s.c)
-		s.a.boot()
-		s.b.boot()
-		s.run(2 * time.Second)
-		s.vouchFor(s.a, s.b)
-		s.writeAtOneOf(s.a, s.b)
-		engine := s.c.process.engine
-		s.terminate(s.c)
-		s.shutDown(s.c)
-		s.until("the stop", func() bool { return s.c.process == nil })
-		return breach(engine.Unfinished() == nil && s.plainFile(s.c) != s.db.tip, "c stops cleanly with an old file")
+func TestNoWriteIsLostToAKeeperThatWasNotTold(t *testing.T) {
+	knownbug.Expect(t, "restored-keeper-that-was-not-told", breachAmong(t, 5, func(s *scene) error {
+		s.startAfterAKeeperThatWasNotTold(true)
+		return breach(s.b.stats().Checked, "b serves from a disk that lacks a write")
 	}))
 }
 

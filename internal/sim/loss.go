@@ -167,6 +167,7 @@ func (n *node) replaceDisk(mem *disk.Mem) {
 	n.crash(true)
 	n.disk, n.forgetful, n.full, n.checked = mem, true, false, false
 	n.served, n.robbed, n.withinBudget, n.hasKeepers, n.old = nil, nil, false, false, 0
+	n.tails = nil
 	n.w.reckonLosses()
 }
 
@@ -175,6 +176,44 @@ func (n *node) restore(snapshot *disk.Mem) {
 	snapshot.PowerLoss()
 	n.replaceDisk(snapshot)
 	n.restoredAt = n.w.now
+}
+
+// noteTails follows a node's warning that several disks were restored together.
+func (n *node) noteTails() {
+	restored := 0
+	for _, other := range n.w.nodes {
+		if other.restoredAt > 0 {
+			restored++
+		}
+	}
+	if restored < 2 {
+		return // a false alarm excuses nothing
+	}
+	if n.tails == nil {
+		n.tails = map[replicaID]uint64{}
+	}
+	for _, db := range n.w.databases {
+		if s, ok := n.status(db); ok && s.LastIndex > s.Commit {
+			n.tails[replicaID{db.id, s.Replica}] = s.LastIndex
+		}
+	}
+}
+
+// forgetTails takes out of [volume.tails] what is committed by now.
+func (n *node) forgetTails() {
+	for id, last := range n.tails {
+		if s, ok := n.status(n.w.databases[id.group-1]); ok && s.Replica == id.replica && s.Commit >= last {
+			delete(n.tails, id)
+		}
+	}
+}
+
+// heldTail reports whether a copy that is set aside is of a replica in [volume.tails].
+func (n *node) heldTail(name string) bool {
+	var number uint64
+	var id replicaID
+	_, err := fmt.Sscanf(name, "%d-%x-%d-", &number, &id.group, &id.replica)
+	return err == nil && n.tails[id] > 0
 }
 
 // shelter runs a fault that only witnesses can detect. That is promised only if they can be

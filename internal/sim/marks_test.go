@@ -247,32 +247,34 @@ func TestSnapshotOfADiskThatWasConfirmedAloneIsCaught(t *testing.T) {
 // Three of five are away, and the operator confirms the other two, as they run or as they start. If that
 // let them commit, a snapshot of b would later pass with the three, which know nothing.
 func TestConfirmationLetsNoPairGoOn(t *testing.T) {
-	for _, nodes := range []int{4, 5} {
-		for _, restarted := range []bool{false, true} {
-			enactAmong(t, nodes, func(s *scene) {
-				rest := s.nodes[2:]
-				defer s.keepIdentities(rest...)()
-				for _, n := range rest {
-					n.crash(true)
-				}
-				snapshot := s.b.disk.Clone()
-				if restarted {
-					s.restart(s.a, s.b)
-				}
-				for range 2 {
-					s.vouchFor(s.a, s.b)
-					s.staysUnavailable(s.a, s.b)
-				}
-				s.expect(s.operate(s.a, func(e *multiraft.Engine, done func(error)) { done(e.ConfirmDisk()) }),
-					multiraft.ErrUnkept)
-				s.a.crash(true)
-				s.restore(s.b, snapshot)
-				s.heal(s.nodes[1:]...)
-				s.writeAtOneOf(s.b, s.c)
-				s.a.boot()
-				s.run(10 * time.Second)
-				s.check(len(s.a.identities) == 1, "a has retired")
-			})
+	for _, rule := range bothRules {
+		for _, nodes := range []int{4, 5} {
+			for _, restarted := range []bool{false, true} {
+				enactAmong(t, nodes, rule(func(s *scene) {
+					rest := s.nodes[2:]
+					defer s.keepIdentities(rest...)()
+					for _, n := range rest {
+						n.crash(true)
+					}
+					snapshot := s.b.disk.Clone()
+					if restarted {
+						s.restart(s.a, s.b)
+					}
+					for range 2 {
+						s.vouchFor(s.a, s.b)
+						s.staysUnavailable(s.a, s.b)
+					}
+					s.expect(s.operate(s.a, func(e *multiraft.Engine, done func(error)) { done(e.ConfirmDisk()) }),
+						multiraft.ErrUnkept)
+					s.a.crash(true)
+					s.restore(s.b, snapshot)
+					s.heal(s.nodes[1:]...)
+					s.writeAtOneOf(s.b, s.c)
+					s.a.boot()
+					s.run(10 * time.Second)
+					s.check(len(s.a.identities) == 1, "a has retired")
+				}))
+			}
 		}
 	}
 }
@@ -332,24 +334,26 @@ func TestOldDiskThatNeverServedCostsNoOtherReplica(t *testing.T) {
 
 // d's old disk has no replicas. It is caught before it has synced anything.
 func TestOldDiskThatWasOnlyAdmittedCostsNoOtherReplica(t *testing.T) {
-	performAmongFive(t, func(s *scene) {
-		snapshot := s.d.disk.Clone()
-		s.move(s.a, s.a, s.b, s.d)
-		s.awaitPlacement(s.db)
-		s.run(3 * time.Second)
-		s.c.crash(false)
-		s.cut(s.a, s.b, s.d)
-		s.begin(s.a, s.db, call{write: true, size: 10})
-		s.writeAtOneOf(s.b, s.d)
-		s.a.crash(false)
-		s.restore(s.d, snapshot)
-		s.mend(s.a, s.b, s.d)
-		s.heal(s.a, s.d)
-		s.run(5 * time.Second)
-		s.c.boot()
-		s.awaitPlacement(s.db)
-		s.check(s.a.stats().SetAside == 0, "a's replica is set aside")
-	})
+	for _, rule := range bothRules {
+		performAmongFive(t, rule(func(s *scene) {
+			snapshot := s.d.disk.Clone()
+			s.move(s.a, s.a, s.b, s.d)
+			s.awaitPlacement(s.db)
+			s.run(3 * time.Second)
+			s.c.crash(false)
+			s.cut(s.a, s.b, s.d)
+			s.begin(s.a, s.db, call{write: true, size: 10})
+			s.writeAtOneOf(s.b, s.d)
+			s.a.crash(false)
+			s.restore(s.d, snapshot)
+			s.mend(s.a, s.b, s.d)
+			s.heal(s.a, s.d)
+			s.run(5 * time.Second)
+			s.c.boot()
+			s.awaitPlacement(s.db)
+			s.check(s.a.stats().SetAside == 0, "a's replica is set aside")
+		}))
+	}
 }
 
 // Beyond the budget: a and b, each the other's only keeper, are restored together. c has later writes,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 // In these scenarios a move is under way, and the replicas disagree on who votes.
@@ -135,12 +136,16 @@ func TestTheEngineAnnouncesAReplicaThatItSetsAside(t *testing.T) {
 		s.awaitPlacement(s.db)
 		s.move(s.a, s.a, s.b, s.c)
 		for _, n := range []*node{s.a, s.b, s.d} {
-			s.link(n, s.c).drops = containing("Removed")
+			// The offer of the new replica may share every frame with that news.
+			s.link(n, s.c).strips = func(it wire.Item) bool {
+				_, removed := it.Body.(wire.Removed)
+				return removed
+			}
 		}
 		s.mend(s.c, s.nodes...)
 		s.until("c to announce a copy", func() bool { return announced == 1 })
 		for _, n := range []*node{s.a, s.b, s.d} {
-			s.link(n, s.c).drops = nil
+			s.link(n, s.c).strips = nil
 		}
 	})
 }

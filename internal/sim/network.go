@@ -37,6 +37,8 @@ type link struct {
 	watch func(frame string)
 	// drops, if set, picks frames to lose as they arrive.
 	drops func(frame string) bool
+	// strips picks the items that are lost out of frames that arrive.
+	strips func(wire.Item) bool
 }
 
 // A departure is when a frame leaves a link's queue.
@@ -117,9 +119,11 @@ func (w *world) deliver(from, to *node, sent packet, delay time.Duration) {
 			w.failf("wire: %s sent a frame that does not decode: %v", from.name, err)
 			return
 		}
-		from.saysLeaving = frame.Header.Flags&wire.FlagLeaving != 0
 		if drops := w.link(from, to).drops; drops != nil && drops(frame.String()) {
 			return
+		}
+		if strips := w.link(from, to).strips; strips != nil {
+			frame.Items = slices.DeleteFunc(frame.Items, strips)
 		}
 		if watch := w.link(from, to).watch; watch != nil {
 			watch(frame.String())

@@ -28,7 +28,7 @@ var chores = []action{
 	{"transfer", onDatabase(func(w *world, db *database) {
 		to := w.anyNode()
 		for _, n := range w.nodes {
-			n.call(func(p *process) { p.engine.Transfer(db.id, to.name) })
+			n.call(func(p *process) { p.engine.HandBack(db.id, to.name) })
 		}
 	})},
 	{"audit", func(w *world) bool {

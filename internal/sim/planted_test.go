@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,8 @@ type plant struct {
 	// caught matches the complaint that is due. scenario is the test that must make it; if that is
 	// empty, random seeds must.
 	caught, scenario string
+	// trusting has those seeds run with nodes that trust their disks.
+	trusting bool
 }
 
 // An edit replaces text that occurs once in a file under internal/.
@@ -36,6 +39,7 @@ var (
 	voteUnsaved = []edit{{
 		"multiraft/step.go", " || hard.Vote != before.Vote", "",
 	}}
+	oneMoreSilent = []edit{{"multiraft/identity/start.go", "keepers < width(", "keepers <= width("}}
 	blankSupplied = []edit{{"replica/catchup/sender.go", "(request.Blank,", "(false,"}}
 )
 
@@ -57,6 +61,17 @@ var plants = []plant{
 	}},
 	{name: "delta applied twice after a crash", caught: "files", edits: []edit{
 		{"pages/write.go", "case c.index > w.from.index:", "case true:"},
+	}},
+	{name: "capture written before the log knows its commit", caught: "files|no good reason", edits: []edit{
+		{"pages/capture.go", " && s.pending.last <= upTo", ""},
+		{"pages/capture.go", "range pending.through(upTo) {", "range pending.through(pending.last) {"},
+	}},
+	{name: "standby that misses deltas", caught: "files", edits: []edit{
+		{"pages/standby.go", "current = b.deltas >= landed; current", "current = true; current"},
+		{"pages/capture.go", "if b := s.currentStandby(); b != nil {", "if b := s.currentStandby(); false {"},
+	}},
+	{name: "forecast taken for a stride", caught: "files", edits: []edit{
+		{"pages/rehearsal.go", "return f.expected, !b.ended.Load()", "return f.expected, b.with(func() { b.at = early.to })"},
 	}},
 	{name: "reply before commit", caught: "durability", edits: []edit{
 		{"multiraft/proposals.go", "case leading && p.index <= commit:", "case leading:"},
@@ -112,9 +127,7 @@ var plants = []plant{
 		{"multiraft/proposals.go", "case p.check != 0 && !leading:", "case !leading:"},
 	}},
 	{name: "file ahead of the durable commit index", caught: "identity: .* no good reason", edits: []edit{
-		{"multiraft/wal/stream.go",
-			"s.w.open.commits = append(s.w.open.commits, savedCommit{s, s.hard.Commit})",
-			"s.durableCommit = 1 << 62"},
+		{"multiraft/wal/stream.go", "s.stored.SetState(s.hard)", "s.stored.SetState(s.hard)\ns.durableCommit = 1 << 62"},
 	}},
 	{name: "entry freed before its file has it", caught: "files|bug", edits: []edit{
 		{"pages/queue.go", "len(c.delta) > MaxCopied {", "len(c.delta) > 0 {"},
@@ -145,7 +158,7 @@ var plants = []plant{
 		edits:    []edit{{"replica/files/scheduler.go", "== Ended && age == 0:", "== Ended:"}},
 	},
 	{name: "start waits for a dead node", caught: "takes no write", edits: []edit{
-		{"multiraft/identity/start.go", "len(silent) < width(len(l)) &&", "len(silent) == 0 &&"},
+		{"multiraft/identity/start.go", "keepers < width(len(s.keepers.list)) &&", "keepers == 0 &&"},
 	}},
 	{
 		name: "acknowledgement without keepers", caught: lie, scenario: "AcknowledgementWaitsForTwoKeepers",
@@ -167,11 +180,25 @@ var plants = []plant{
 	},
 	{
 		name: "one more keeper may be silent", caught: lie, scenario: "StartWaitsForAllButOneKeeper",
-		edits: []edit{{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= width(len(l))"}},
+		edits: oneMoreSilent,
 	},
-	{name: "one more keeper may be silent, by chance", caught: "lacks a promise", edits: []edit{
-		{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= width(len(l))"},
-	}},
+	{name: "one more keeper may be silent, by chance", caught: "lacks a promise", trusting: true, edits: oneMoreSilent},
+	{
+		name: "disks that start together vouch for each other", caught: lie, scenario: "TwoOldDisksAreNeverBelieved",
+		edits: []edit{{"multiraft/identity/start.go", "s.start.trusting ||", "true ||"}},
+	},
+	{
+		name: "successor of an old disk vouches for another", caught: lie, scenario: "ADiskThatWasFoundOldVouchesForNoOther",
+		edits: []edit{{"multiraft/identity/start.go", "!slices.Contains(k.passed, k.incarnation)", "len(k.passed) == 0"}},
+	},
+	{
+		name: "restored keeper is told nothing", caught: "lacks a promise", scenario: "NoWriteIsLostToTwoRestoresInTurn",
+		edits: []edit{{"multiraft/identity/start.go", "s.takeHearsay(answer.Seen)", ""}},
+	},
+	{
+		name: "hearsay is lost at a restart", caught: lie, scenario: "ARestoredKeeperRemembersWhatItWasTold",
+		edits: []edit{{"multiraft/identity/identity.go", ", s.loadHearsay()", ""}},
+	},
 	{
 		name: "keeper does not sync", caught: lie, scenario: "KeeperKeepsOnlyWhatItHasSynced",
 		edits: []edit{{"multiraft/identity/peer.go", "h.Kept = p.durable.Position", "h.Kept = h.Remembered.Position"}},
@@ -188,7 +215,7 @@ var plants = []plant{
 	},
 	{
 		name: "lost keeper is not missed at a start", caught: lie, scenario: "NamingAKeeperAsLostEndsNoWaitAtAStart",
-		edits: []edit{{"multiraft/identity/start.go", "st.unlisted && s.givenUp(k)", "s.givenUp(k)"}},
+		edits: []edit{{"multiraft/identity/start.go", "s.start.unlisted && s.givenUp(k)", "s.givenUp(k)"}},
 	},
 	{
 		name: "read without an echo", caught: "a minority answered", scenario: "TwoOfFiveThatAreFencedAnswerNothing",
@@ -197,6 +224,55 @@ var plants = []plant{
 	{
 		name: "marks are not passed on", caught: "scenario|" + lie, scenario: "DiskThatKeptRunningFailsAMark",
 		edits: []edit{{"multiraft/identity/marks.go", "marks = append(marks, p.declared[incarnation].Marks...)", "_ = incarnation"}},
+	},
+	{
+		name: "goodbye counts on the word of as many keepers as a start needs", caught: "got <nil>, want some databases",
+		scenario: "StopIsNotCleanAfterPeersWereConfirmedBehindAFirewall",
+		edits:    []edit{{"multiraft/identity/fence.go", "some)) < width(len(all))", "some)) <= len(all)-width(len(all))"}},
+	},
+	{name: "steady follower acknowledges before its sync", caught: "durability", edits: []edit{
+		{"multiraft/steadiness.go", "g.save(m.Entries)", "g.save(m.Entries)\nf.acknowledge(g.log.Last())"},
+	}},
+	{name: "steady follower appends to another history", caught: lie + "|files|bug|fork", edits: []edit{
+		{"multiraft/steady/follower.go", " || m.GetLogTerm() != f.lastTerm", ""},
+	}},
+	{name: "steady follower takes a change of configuration for a write", caught: "bug", edits: []edit{
+		{"multiraft/steady/steady.go", "e.GetType() != pb.EntryNormal", "e == nil"},
+	}},
+	{name: "steady leader commits alone", caught: lie, edits: []edit{
+		{"multiraft/steady/leader.go", "l.commit = l.majority(matches)", "l.commit = max(l.commit, from.Match)"},
+		{"multiraft/steady/leader.go", "s.GetCommit() != l.commit || s.Applied != applied", "false"},
+	}},
+	{name: "steady leader confirms its own check", caught: "quorum: .* answered", edits: []edit{
+		{"multiraft/steady/leader.go", "check, true, check\n\tl.confirmed = l.majority(answers)", "check, true, check\nl.confirmed = check"},
+	}},
+	{
+		name: "stalls teach nothing", caught: "a stall has brought elections", scenario: "AMachineThatStallsKeepsItsLeaders",
+		edits: []edit{{"multiraft/peers/patience.go", "s.longest = max(s.longest, silence)", ""}},
+	},
+	{
+		name: "crowded machines hand leaders to each other", caught: "leaders have moved", scenario: "NoLeaderMovesBetweenCrowdedMachines",
+		edits: []edit{{"multiraft/starvation.go", " && !e.peers.AnySays(wire.FlagHeldUp)", ""}},
+	},
+	{
+		name: "stranded call waits for an election", caught: "no answer yet", scenario: "CallWithoutAMajorityIsRefusedAtOnce",
+		edits: []edit{{"multiraft/requests.go", "\t\trs.refuseIfStranded()\n", ""}},
+	},
+	{
+		name: "cold leader keeps its callers", caught: "waits for the replay", scenario: "LeaderThatStillReplaysHandsOver",
+		edits: []edit{{"multiraft/requests.go", "\t\tg.lead.leaveIfReplaying()\n", ""}},
+	},
+	{
+		name: "window's entries go to another group", caught: "files|damage|bug", scenario: "APassSurvivesPowerLossesAtBothEnds",
+		edits: []edit{{"replica/catchup/pass.go", "FromLog(read[i])", "FromLog(read[len(read)-1-i])"}},
+	},
+	{
+		name: "entries let go before their repair is in force", caught: "files|salvage|damage",
+		scenario: "ARepairFromTheLastCheckpointSurvivesACrashAtEachCallToTheDisk",
+		edits: []edit{{"replica/files/repair.go", "g.job = repairJob", `
+			if g.job = repairJob; f.behind() {
+				f.saveBase(f.log.Applied())
+			}`}},
 	},
 	{name: "upkeep fails in silence", caught: "silence", edits: []edit{
 		{"multiraft/loop/failures.go", "l.Logger.Warn(", "l.Logger.Debug("},
@@ -213,11 +289,19 @@ var plants = []plant{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, p := range plants {
+	share, shares := 1, 1 // scripts/shard.sh divides the plants among processes
+	if _, err := fmt.Sscanf(cmp.Or(os.Getenv("TEST_SHARE"), "1/1"), "%d/%d", &share, &shares); err != nil {
+		t.Fatal(err)
+	}
+	for i, p := range plants {
+		if i%shares != share-1 {
+			continue
+		}
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			out, err := exec.Command("go", "test", "-overlay", p.overlay(t), "-vet=off", "-count=1",
 				"-run", "^Test"+cmp.Or(p.scenario, "Hunt")+"$", "-hunt", p.caught, "-outcomes",
+				fmt.Sprint("-trust-disks=", p.trusting),
 			).CombinedOutput()
 			complaint := regexp.MustCompile(`seed \d+: .*(` + p.caught + `).*`).Find(out)
 			if err == nil || complaint == nil {

@@ -46,6 +46,8 @@ type process struct {
 	readingSince time.Duration
 	// acks counts the acknowledgements of entries that it has sent.
 	acks int
+	// shown has the term of each entry at which an append that it has received ends.
+	shown map[shownEntry]uint64
 
 	// working is the job whose code is on top of the stack, if any.
 	working *job
@@ -218,7 +220,9 @@ func (p *process) round() {
 		return
 	}
 	e.Advance(w.now-p.bootedAt, n.wall())
-	e.NoteCPU(float64((w.now - p.bootedAt) / (700 * time.Millisecond) % 2))
+	if e.NoteCPU(float64((w.now - p.bootedAt) / (700 * time.Millisecond) % 2)); n.overloaded {
+		e.NoteCPU(1)
+	}
 	p.drain()
 	for _, s := range p.takeReady() {
 		s.serve()

@@ -43,10 +43,41 @@ func (p *process) heardQuorum(q inquiry) bool {
 }
 
 func (p *process) noteReceived(frame *wire.Frame) {
+	if p.shown == nil {
+		p.shown = map[shownEntry]uint64{}
+	}
 	for _, it := range frame.Items {
 		if pull, ok := it.Body.(wire.Pull); ok && pull.Blank && p.blankPulls[pull.ID].db == nil {
 			p.blankPulls[pull.ID] = p.inquire(p.node.w.databases[it.Group-1])
 		}
+		if m := raftMessageIn(it); m.GetType() == pb.MsgApp {
+			term := m.GetLogTerm()
+			if n := len(m.Entries); n > 0 {
+				term = m.Entries[n-1].GetTerm()
+			}
+			p.shown[shownEntry{it.Group, m.GetTerm(), m.GetIndex() + uint64(len(m.Entries))}] = term
+		}
+	}
+}
+
+// A shownEntry is a place in the log of one term's leader.
+type shownEntry struct{ group, leaderTerm, index uint64 }
+
+// checkAgreement makes sure that a follower acknowledges only an entry that is committed, or that its leader has shown it.
+// Any other may be a deposed leader's, and the leader would count it for its own.
+func (p *process) checkAgreement(it wire.Item, m *pb.Message) {
+	w := p.node.w
+	if m.GetType() != pb.MsgAppResp || m.GetReject() || w.outcomesOnly {
+		return
+	}
+	s, _ := p.engine.Status(it.Group)
+	if s.Replica != it.From || s.Term != m.GetTerm() || m.GetIndex() <= s.Commit {
+		return
+	}
+	w.marks["acknowledgement compared with the leader's log"]++
+	if term, shown := p.shown[shownEntry{it.Group, m.GetTerm(), m.GetIndex()}]; !shown || m.GetIndex() == s.LastIndex && term != s.LastTerm {
+		w.failf("agreement: %s acknowledges entry %d of db%d, which the leader of term %d has not shown it",
+			p.node.name, m.GetIndex(), it.Group, m.GetTerm())
 	}
 }
 
@@ -63,11 +94,13 @@ func (p *process) checkSent(to *node, encoded []byte) {
 		real.superseded = true
 	}
 	n.checkAdmission(&frame.Header)
+	n.forgetTails()
 	for _, it := range frame.Items {
 		switch body := it.Body.(type) {
 		case wire.RaftMessage:
 			n.served = include(n.served, replicaID{it.Group, it.From})
 			p.checkDurable(it, body.Message)
+			p.checkAgreement(it, body.Message)
 		case wire.FilePiece:
 			// A deposed leader could bring back a replica that has since voted and been removed.
 			if q, blank := p.blankPulls[body.ID]; blank && !p.heardQuorum(q) {

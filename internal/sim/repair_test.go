@@ -37,11 +37,57 @@ func TestReplicaThatMissedLittleCatchesUpInLittleRoom(t *testing.T) {
 	})
 }
 
+// missMuch has c take some writes, and go down before its file has them or its log knows that it does. It then misses
+// more than the log lasts, and the database stays busy.
+func (s *scene) missMuch() (level func() bool) {
+	other := s.create(s.a, s.b, s.c)
+	s.fileSize = 200 << 10
+	s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+	s.run(10 * time.Second)
+	for range 10 {
+		s.expect(s.finish(s.grow(s.a, s.db, stampOnly)), nil)
+	}
+	if s.oneIn(2) {
+		down := false
+		s.c.trap = func(op disk.Op, name string) error {
+			if op == disk.OpSyncDir && strings.HasPrefix(name, s.db.dir()) && !down {
+				down = true
+				s.c.process.strike()
+			}
+			return nil
+		}
+		s.until("c's checkpoint", func() bool { return down })
+		s.c.trap = nil
+	}
+	s.c.crash(false)
+	s.expect(s.finish(s.grow(s.a, s.db, stampOnly)), nil)
+	s.fileSize = 200
+	s.turnLogOver(other)
+	missed := s.status(s.a).Applied
+	var use func()
+	level = func() bool { return s.status(s.c).Applied >= missed }
+	use = func() {
+		if s.begin(s.a, s.db, call{}); !level() {
+			s.after(500*time.Millisecond, use)
+		}
+	}
+	use()
+	return level
+}
+
 // The end of each scene compares all files with the committed history.
 func TestARepairSurvivesACrashAtEachCallToTheDisk(t *testing.T) {
+	interruptRepairs(t, (*scene).missLittle)
+}
+
+func TestARepairFromTheLastCheckpointSurvivesACrashAtEachCallToTheDisk(t *testing.T) {
+	interruptRepairs(t, (*scene).missMuch)
+}
+
+func interruptRepairs(t *testing.T, miss func(*scene) (level func() bool)) {
 	for call, struck := 0, true; struck && !t.Failed(); call++ {
 		performSeed(t, uint64(call), func(s *scene) {
-			level, left, begun := s.missLittle(), call, false
+			level, left, begun := miss(s), call, false
 			struck = false
 			s.c.trap = func(op disk.Op, name string) error {
 				begun = begun || op == disk.OpOpen && path.Base(name) == "checkpoint.tmp"

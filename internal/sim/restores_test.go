@@ -30,6 +30,7 @@ func (s *scene) restoreTwoOfFive(first *node) (abandoned *version) {
 func TestLastCopyOutlivesTwoRestores(t *testing.T) {
 	for _, first := range []int{0, 2} {
 		enactAmong(t, 5, func(s *scene) {
+			s.trusting = true
 			abandoned := s.restoreTwoOfFive(s.nodes[first])
 			s.writeAtOneOf(s.b, s.c)
 			s.makeLeader(s.c)
@@ -47,6 +48,7 @@ func TestLastCopyOutlivesTwoRestores(t *testing.T) {
 
 func TestTwoHistoriesShareNoTerm(t *testing.T) {
 	enactAmong(t, 5, func(s *scene) {
+		s.trusting = true
 		s.restoreTwoOfFive(s.c)
 		s.writeAtOneOf(s.b, s.c)
 		s.cut(s.a, s.nodes...)
@@ -58,6 +60,7 @@ func TestTwoHistoriesShareNoTerm(t *testing.T) {
 
 func TestVolumeThatReturnsAfterTwoRestoresKeepsItsWrites(t *testing.T) {
 	enactAmong(t, 5, func(s *scene) {
+		s.trusting = true
 		abandoned := s.restoreTwoOfFive(s.a)
 		s.a.unmount(disk.NewMem(s.rng))
 		s.a.boot()

@@ -124,19 +124,21 @@ func TestManyShortLivesWithAWitnessAway(t *testing.T) {
 
 // Each process takes a write, and d remembers one from before them all.
 func TestManyWorkingLivesWithAWitnessAway(t *testing.T) {
-	performSeed(t, 0, func(s *scene) {
-		defer s.keepIdentities(s.nodes...)()
-		s.d.crash(true)
-		s.fileSize = 200
-		for i := 0; i < manyStarts && s.err == nil; i++ {
-			s.restart(s.b, s.c)
-			s.awaitWrite(s.db)
-			s.until("both to log it", func() bool {
-				return s.b.stats().LogEntries > 0 && s.c.stats().LogEntries > 0
-			})
-		}
-		s.d.boot()
-	})
+	for _, rule := range bothRules {
+		performSeed(t, 0, rule(func(s *scene) {
+			defer s.keepIdentities(s.nodes...)()
+			s.d.crash(true)
+			s.fileSize = 200
+			for i := 0; i < manyStarts && s.err == nil; i++ {
+				s.restart(s.b, s.c)
+				s.awaitWrite(s.db)
+				s.until("both to log it", func() bool {
+					return s.b.stats().LogEntries > 0 && s.c.stats().LogEntries > 0
+				})
+			}
+			s.d.boot()
+		}))
+	}
 }
 
 // turnLogOver writes more to a database than the log holds.

@@ -24,6 +24,15 @@ var (
 	replay = flag.Uint64("replay", 0, "the seed that TestTrace prints")
 )
 
+var trustDisks = flag.Bool("trust-disks", false, "whether the nodes of TestHunt and TestTrace trust their disks")
+
+func chosenRun() func(uint64, io.Writer) Result {
+	if *trustDisks {
+		return RunTrusting
+	}
+	return Run
+}
+
 // enoughSeeds reach every rare event, and catch every planted bug that seeds are to catch.
 const enoughSeeds = 2000
 
@@ -78,7 +87,7 @@ func (sum *tally) add(t *testing.T, seed uint64, r Result) (goOn bool) {
 	}
 	if r.Err != nil {
 		sum.failures++
-		t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -v -run Trace -replay %d",
+		t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -v -run Trace -replay %d (add -trust-disks if the nodes do)",
 			seed, r.Err, seed)
 	}
 	return sum.failures < *maxFailures
@@ -118,12 +127,15 @@ var rareEvents = []string{
 	"progress with a node left sick, unattended", "restarts beside a dead node, unattended",
 }
 
-func TestSeeds(t *testing.T) {
-	sum := runSeeds(t, *first, func(seed uint64) bool { return seed < *first+*seeds })
+func TestSeeds(t *testing.T)               { checkSeeds(t, Run, cellConfirmed) }
+func TestSeedsThatTrustDisks(t *testing.T) { checkSeeds(t, RunTrusting) }
+
+func checkSeeds(t *testing.T, run func(uint64, io.Writer) Result, required ...string) {
+	sum := runSeedsWith(t, run, *first, func(seed uint64) bool { return seed < *first+*seeds })
 	if sum.runs < enoughSeeds {
 		return
 	}
-	required := slices.Clone(rareEvents)
+	required = append(required, rareEvents...)
 	for _, a := range slices.Concat(faults, chores) {
 		required = append(required, a.name)
 	}
@@ -136,9 +148,20 @@ func TestSeeds(t *testing.T) {
 
 // In this seed, a replica follows a leader that its configuration does not name yet, and that one dies.
 func TestTheLossOfALeaderThatIsNoKnownMemberIsNoticed(t *testing.T) {
-	if err := Run(73060179, nil).Err; err != nil {
-		t.Error(err)
-	}
+	underBothRules(t, func(t *testing.T, trusting bool) {
+		w := seeded(73060179, nil)
+		w.trusting = trusting
+		if err := w.weather().Err; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// underBothRules runs a test of seeds by default, and with nodes that trust their disks. A wait at a start
+// changes all that follows, so the same seed has another history under each.
+func underBothRules(t *testing.T, test func(t *testing.T, trusting bool)) {
+	t.Run("by default", func(t *testing.T) { test(t, false) })
+	t.Run("with trusted disks", func(t *testing.T) { test(t, true) })
 }
 
 // TestSoak runs seeds that nobody has tried yet.
@@ -159,7 +182,7 @@ func TestHunt(t *testing.T) {
 	}
 	wanted := regexp.MustCompile(*hunt)
 	for seed := *first; seed < *first+*seeds; seed++ {
-		if err := Run(seed, nil).Err; err != nil && wanted.MatchString(err.Error()) {
+		if err := chosenRun()(seed, nil).Err; err != nil && wanted.MatchString(err.Error()) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
@@ -169,7 +192,7 @@ func TestTrace(t *testing.T) {
 	if *replay == 0 {
 		t.Skip("no -replay seed was given")
 	}
-	if r := Run(*replay, os.Stdout); r.Err != nil {
+	if r := chosenRun()(*replay, os.Stdout); r.Err != nil {
 		t.Fatal(r.Err)
 	}
 }

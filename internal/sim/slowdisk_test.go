@@ -162,3 +162,20 @@ func TestANodeRemembersForAWhileThatItsDiskWasBehind(t *testing.T) {
 		s.check(!s.d.stats().Lagged, "it is never forgotten")
 	})
 }
+
+// A quiet group goes to sleep once its leader has looked for a successor, and a write that is refused does not wake it.
+func TestAFullLeaderHandsOverToASlowDisk(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.b.slow, s.c.slow = true, true
+		for i := 0; !s.b.stats().DiskSlow || !s.c.stats().DiskSlow; i++ {
+			s.check(i < 100, "the disks were not found slow")
+			s.expect(s.write(s.a), nil)
+		}
+		s.run(time.Second)
+		s.a.fill(0)
+		s.run(2 * time.Second)
+		s.b.slow, s.c.slow = false, false
+		s.run(2 * time.Minute)
+		s.check(s.followerLeads(), "the full node still leads")
+	})
+}

@@ -39,31 +39,44 @@ func (s *scene) healsAfterAll() {
 }
 
 func TestAVolumeThatReturnsDoesNotRetireASecondDisk(t *testing.T) {
-	for _, uncounted := range []int{1, 60} {
-		enactAmong(t, 5, func(s *scene) {
-			s.restoreBesideAStandIn(uncounted)
-			first := s.a.incarnation
-			s.b.remount()
-			s.healsAfterAll()
-			s.restart(s.a, s.b)
-			s.healsAfterAll()
-			s.check(s.a.incarnation == first, "the objection has outlived its answer")
-			s.settle()
-		})
+	for _, rule := range bothRules {
+		for _, uncounted := range []int{1, 60} {
+			enactAmong(t, 5, rule(func(s *scene) {
+				s.restoreBesideAStandIn(uncounted)
+				first := s.a.incarnation
+				s.b.remount()
+				s.healsAfterAll()
+				s.restart(s.a, s.b)
+				s.healsAfterAll()
+				s.check(s.a.incarnation == first, "the objection has outlived its answer")
+				s.settle()
+			}))
+		}
 	}
 }
 
 func TestAVolumeThatReturnsAsAllStartDoesNotRetireASecondDisk(t *testing.T) {
-	enactAmong(t, 5, func(s *scene) {
-		s.restoreBesideAStandIn(60)
-		s.cutPower()
-		s.b.remount()
-		s.a.boot()
-		s.run(pick(s.rng, 0, 5*time.Second))
-		s.heal(s.nodes...)
-		s.healsAfterAll()
-		s.settle()
-	})
+	always := func() bool { return true }
+	for _, prepare := range []func(*scene){
+		func(s *scene) { s.trusting = true },
+		func(s *scene) { s.confirmCell(100*time.Millisecond, always, s.a) }, // since a was restored
+		// If a is confirmed too, the volume may fail its mark. Its replica has been replaced.
+		func(s *scene) { s.attend(); s.b.forgetful = true },
+	} {
+		enactAmong(t, 5, func(s *scene) {
+			s.trusting = true
+			s.restoreBesideAStandIn(60)
+			s.cutPower()
+			s.b.remount()
+			s.trusting = false
+			prepare(s)
+			s.a.boot()
+			s.run(pick(s.rng, 0, 5*time.Second))
+			s.heal(s.nodes...)
+			s.healsAfterAll()
+			s.settle()
+		})
+	}
 }
 
 // The snapshot is from the time of the stand-in, and the volume has since seen a write that it lacks.

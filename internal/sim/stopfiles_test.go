@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 )
 
@@ -89,12 +90,19 @@ func (s *scene) putFileBack(old *disk.Mem) {
 }
 
 // expectNoOldFile stops c, which must not leave that file under its name and call the stop clean.
-func (s *scene) expectNoOldFile() {
-	engine := s.c.process.engine
-	s.shutDown(s.c)
-	s.until("the stop", func() bool { return s.c.process == nil })
-	named := slices.ContainsFunc(s.c.files(s.db.dir()), func(name string) bool { return strings.HasSuffix(name, ".db") })
-	s.check(engine.Unfinished() != nil || !named || s.plainFile(s.c) == s.db.tip, "the stop is clean, and the file lacks a write")
+func (s *scene) expectNoOldFile() { s.expectNoOldFileAt(s.c) }
+
+func (s *scene) expectNoOldFileAt(nodes ...*node) {
+	engines := map[*node]*multiraft.Engine{}
+	for _, n := range nodes {
+		engines[n] = n.process.engine
+	}
+	s.shutDown(nodes...)
+	for _, n := range nodes {
+		s.until("the stop", func() bool { return n.process == nil })
+		named := slices.ContainsFunc(n.files(s.db.dir()), func(name string) bool { return strings.HasSuffix(name, ".db") })
+		s.check(engines[n].Unfinished() != nil || !named || s.plainFile(n) == s.db.tip, "the stop is clean, and the file lacks a write")
+	}
 }
 
 func TestStopBesideAFileThatWasPutBackAlone(t *testing.T) {
@@ -196,4 +204,45 @@ func TestStopIsCleanThoughAWriteAfterTheSignalIsSlowToCommit(t *testing.T) {
 		s.check(s.plainFile(s.c) == before, "c's file lacks a write from before the signal")
 		s.link(s.b, s.a).drops, s.link(s.c, s.a).drops = nil, nil
 	})
+}
+
+// The database goes through any moves while c is away, and others that it leaves may not have heard either.
+// c is stopped at any moment after its return.
+func TestStopSoonAfterAReturnLeavesNoOldFile(t *testing.T) {
+	inParallel(t)
+	for seed := range *histories {
+		s := cell(seed, 7, false)
+		s.limits.Loaded = pick(s.rng, 0, -1)
+		err := s.enact(func(s *scene) {
+			s.run(pick(s.rng, 0, time.Minute))
+			away := []*node{s.c}
+			for range 1 + s.rng.IntN(2) {
+				if n := away[len(away)-1]; s.oneIn(2) {
+					n.crash(s.oneIn(2))
+				} else {
+					s.cut(n, s.nodes...)
+				}
+				homes := slices.DeleteFunc(s.someNodes(7), func(n *node) bool { return slices.Contains(away, n) })[:3]
+				s.insist("it does not move", func() { s.place(s.db, homes) }, func() bool {
+					return s.placed(s.db) && slices.Contains(s.latestConfig(s.db).Want, homes[0].name) &&
+						!slices.ContainsFunc(away, func(n *node) bool { return slices.Contains(s.latestConfig(s.db).Want, n.name) })
+				})
+				s.awaitWrite(s.db)
+				s.run(pick(s.rng, 0, 10*time.Second))
+				away = append(away, homes[0])
+			}
+			for _, n := range away {
+				s.mend(n, s.nodes...)
+				n.boot()
+			}
+			s.run(pick(s.rng, 0, s.around(50*time.Millisecond), s.around(time.Second)))
+			if s.oneIn(2) {
+				s.terminate(s.c)
+			}
+			s.expectNoOldFile()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }

@@ -6,7 +6,8 @@ import (
 )
 
 // outlastOneUnattended checks that a majority is enough, with no operator and no excuse. Whatever a storm
-// has done to a cluster, once it has healed it must be as ready for a failure as a new one.
+// has done to a cluster, once it has healed it must be as ready for a failure as a new one. The one
+// exception is that nodes which restart together are confirmed, unless they trust their disks.
 func (w *world) outlastOneUnattended() {
 	if w.replicas < 3 || w.strangers || w.anyDoomed() || !w.oneIn(3) {
 		return
@@ -25,7 +26,11 @@ func (w *world) outlastOneUnattended() {
 	w.tracef("the operator has left, and all are well but %s", sick.name)
 	if len(w.nodes) >= 5 && sick.process == nil && !w.strict {
 		w.run(pick(w.rng, 0, 100*time.Millisecond, steadyFor, droppedAfter))
-		for _, n := range w.someNodes(1 + w.rng.IntN(len(w.nodes))) {
+		restarted := w.someNodes(1 + w.rng.IntN(len(w.nodes)))
+		if len(restarted) > 1 && !w.trusting {
+			w.confirmCell(10*time.Second, func() bool { return w.era == era })
+		}
+		for _, n := range restarted {
 			if n != sick {
 				n.crash(w.oneIn(2))
 				w.after(w.around(time.Second), func() {

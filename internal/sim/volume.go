@@ -24,6 +24,9 @@ type volume struct {
 	// old is its incarnation, if that turned out to be before a position that had counted.
 	withinBudget bool
 	old          uint64
+	// tails are the replicas that had uncommitted entries when the node found two disks restored together, with the last of those.
+	// Until that is committed, the replica is set aside rather than give one up.
+	tails map[replicaID]uint64
 	// hasKeepers says that its last frame listed some.
 	hasKeepers bool
 	// logRotted is set once a bit has flipped in its log, and so perhaps in its backup.

@@ -18,6 +18,7 @@ enum {
 	SQLITE_CANTOPEN = 14,
 	SQLITE_TOOBIG = 18,
 	SQLITE_CONSTRAINT = 19,
+	SQLITE_MISUSE = 21,
 	SQLITE_AUTH = 23,
 	SQLITE_ROW = 100,
 	SQLITE_DONE = 101,
@@ -55,7 +56,10 @@ enum {
 	SQLITE_CREATE_TRIGGER = 7,
 	SQLITE_CREATE_VIEW = 8,
 	SQLITE_DELETE = 9,
+	SQLITE_DROP_INDEX = 10,
 	SQLITE_DROP_TABLE = 11,
+	SQLITE_DROP_TRIGGER = 16,
+	SQLITE_DROP_VIEW = 17,
 	SQLITE_INSERT = 18,
 	SQLITE_PRAGMA = 19,
 	SQLITE_READ = 20,
@@ -335,6 +339,7 @@ enum { SQLITE_TRACE_STMT = 1, SQLITE_TRACE_PROFILE = 2 };
 int sqlite3_trace_v2(sqlite3 *, unsigned, int (*)(unsigned, void *, void *, void *), void *);
 const char *sqlite3_sql(sqlite3_stmt *);
 int sqlite3_preupdate_count(sqlite3 *);
+int sqlite3_preupdate_old(sqlite3 *, int, sqlite3_value **);
 int sqlite3_preupdate_new(sqlite3 *, int, sqlite3_value **);
 int sqlite3_create_module(sqlite3 *, const char *name, const sqlite3_module *, void *);
 int sqlite3_declare_vtab(sqlite3 *, const char *sql);

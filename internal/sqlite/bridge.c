@@ -16,6 +16,9 @@
 #define METER_AFTER 100000
 #define PATIENCE_CPU 600000
 #define PATIENCE_WALL 20000000
+// Its first FREE_READS pages start neither clock. A lookup by key needs no more, and however slowly they come on a cold or
+// overloaded node, to run it again on a snapshot would cost far more.
+#define FREE_READS 12
 
 // A paced connection calls goPace every PACE_NANOS. It looks at the time every PACE_TICKS.
 #define PACE_NANOS 1000000
@@ -90,7 +93,7 @@ static void pace_coarsely(fl_conn *c) {
 void fl_before_read(fl_conn *c) {
 	if (c->stopped || !c->running) return;
 	if (c->paced) pace(c);
-	if (out_of_patience(c)) c->stopped = FL_IMPATIENT;
+	if (c->impatient && ++c->impatient_reads > FREE_READS && out_of_patience(c)) c->stopped = FL_IMPATIENT;
 	if (!c->stopped && c->paced) c->stopped = fl_overdue(c);
 	if (c->stopped) sqlite3_interrupt(c->db);
 }
@@ -101,6 +104,7 @@ int fl_overdue(fl_conn *c) {
 	if (!c->time_limit || !c->ticks) return 0;
 	int64_t elapsed = fl_nanos(CLOCK_MONOTONIC_COARSE) - c->started - c->paused;
 	if (elapsed <= c->time_limit) return 0;
+	if (c->counts_work) return fl_nanos(CLOCK_THREAD_CPUTIME_ID) - c->metered_from > c->time_limit ? FL_DEADLINE : 0;
 	if (c->impatient && !c->wrote) return FL_IMPATIENT; // it has waited, not worked
 	int starved = c->paced && fl_nanos(CLOCK_THREAD_CPUTIME_ID) - c->metered_from < c->time_limit / 4;
 	return starved && elapsed < LEAST_WAIT ? 0 : FL_DEADLINE;
@@ -115,7 +119,7 @@ int fl_progress(void *arg) {
 	if (c->stopped) return 1;
 	if (c->ticks++ == 0) {
 		c->started = fl_nanos(CLOCK_MONOTONIC_COARSE);
-		if (c->paced) c->metered_from = fl_nanos(CLOCK_THREAD_CPUTIME_ID);
+		if (c->paced || c->counts_work) c->metered_from = fl_nanos(CLOCK_THREAD_CPUTIME_ID);
 		if (c->coarsely_paced) c->paced_at = c->started;
 	} else {
 		pace_coarsely(c);
@@ -226,6 +230,7 @@ void fl_close(fl_conn *c) {
 	fl_set_used(c, 0);
 	fl_repay(c);
 	free(c->row);
+	free(c->changed);
 	free(c);
 }
 
@@ -436,7 +441,9 @@ static int step(fl_conn *c, sqlite3_stmt *s) {
 
 // fl_start binds the arguments and takes the first step. Any result but SQLITE_ROW ends the
 // statement.
-int fl_start(fl_conn *c, sqlite3_stmt *s, const uint8_t *args, int count) {
+int fl_start(uintptr_t conn, uintptr_t stmt, const uint8_t *args, int count) {
+	fl_conn *c = (fl_conn *)conn;
+	sqlite3_stmt *s = (sqlite3_stmt *)stmt;
 	fl_enter(c);
 	begin(c, s);
 	fl_load_counters(c);
@@ -453,9 +460,29 @@ int fl_start(fl_conn *c, sqlite3_stmt *s, const uint8_t *args, int count) {
 	return rc;
 }
 
-int fl_step(fl_conn *c, sqlite3_stmt *s) {
+// fl_run_series returns the result of the first statement that is not simply done, or else of the last.
+int fl_run_series(uintptr_t conn, fl_record *series, int from, int to, const uint8_t *args) {
+	fl_conn *c = (fl_conn *)conn;
+	int64_t lap = fl_nanos(CLOCK_MONOTONIC);
+	for (int i = from;; i++) {
+		fl_record *r = &series[i];
+		__atomic_store_n(&c->position, i, __ATOMIC_RELAXED);
+		int64_t total = c->total_changes;
+		c->terms = r->terms;
+		int rc = fl_start(conn, r->stmt, args + r->args_at, r->args);
+		r->scan_steps = c->scan_steps;
+		r->changes = c->changes;
+		r->written = c->total_changes - total;
+		r->last_rowid = c->last_rowid;
+		lap += r->took = fl_nanos(CLOCK_MONOTONIC) - lap;
+		if (i + 1 == to || rc != SQLITE_DONE || c->rolled_back || c->recompiled != r->recompiled) return rc;
+	}
+}
+
+int fl_step(uintptr_t conn, uintptr_t stmt) {
+	fl_conn *c = (fl_conn *)conn;
 	fl_enter(c);
-	int rc = step(c, s);
+	int rc = step(c, (sqlite3_stmt *)stmt);
 	fl_current = 0;
 	return rc;
 }

@@ -23,6 +23,14 @@ typedef struct {
 	const void *bytes;
 } fl_value;
 
+// A row that is about to be written: see observe.c.
+#define FL_UNREAD 255
+typedef struct {
+	uint64_t commits, undoings;
+	int64_t old_rowid, new_rowid;
+	int name_size, columns, old_size, new_size;
+} fl_change;
+
 // Why the progress handler, the commit hook or the allocator stopped a statement.
 enum {
 	FL_RUNNING, FL_DEADLINE, FL_IMPATIENT, FL_INTERRUPTED, FL_READ_ONLY, FL_ROLLED_BACK, FL_NO_MEMORY,
@@ -39,12 +47,20 @@ typedef struct {
 	} at[FL_MAX_NOTED];
 } fl_footprint;
 
+// What counters.c must know of a statement.
+typedef struct {
+	char counting; // it is an INSERT, UPDATE or DELETE
+	char lost_rowid, lost_changes, lost_total; // see LostCounters
+	char triggers_read; // one of its triggers may read those
+} fl_terms;
+
 typedef struct {
 	sqlite3 *db;
 	struct fl_block *blocks; // all that SQLite has allocated for it
 	int cut; // db is in no state to be used: see cut.c
 	uintptr_t self; // handles of the Go connection and of its main file
 	uintptr_t file;
+	void *owner; // that connection itself, pinned
 	struct fl_lent *lent; // the cache of that file, if it is a Lender
 	int borrows;          // and may be asked for pages
 	int spills;           // its File is a Spiller, and so no Lender
@@ -62,11 +78,13 @@ typedef struct {
 	int64_t memory_allowed; // beyond this it asks its Account
 	int64_t memory_refused; // the largest request that memory_limit has refused
 	int64_t stack_limit;
+	char *entered_at; // on the stack
 	int64_t started;
 	int64_t time_limit;
+	int counts_work; // against that limit, and not waits
 	int64_t ticks; // calls of the progress handler; the first sets started
 	int impatient;
-	int64_t patient_since;
+	int64_t patient_since, impatient_reads;
 	int64_t metered_from; // by the thread's clock
 	int paced, coarsely_paced;
 	int64_t paced_at;
@@ -86,17 +104,27 @@ typedef struct {
 	int watched, saw_smallest; // see smallest.go
 	int rechecks; // see recheck.go
 	int took_string; // SQLite has taken a name in double quotes for one: see quotes.go
-	int counting; // it is an INSERT, UPDATE or DELETE
+	fl_terms terms;
+	int position; // in its series; other threads read it
 	int64_t changes_before; // SQLite's own counters when it began
 	int64_t total_before;
 	uint32_t scan_steps; // once it has ended
 	int traced; // see fl_expect_flush
 	int64_t rowid_before_flush;
+	char step; // the first letter of the latest step of a trigger
+	char step_counted; // one since the latest trigger began has set changes()
+	int64_t no_row; // SQLite's last rowid while the session's is 0
 	int recompiled; // how often SQLite has compiled it again
 	int autocommit;
 	int foreign_keys; // whether they were enforced when it began: VACUUM turns them off on its way
 	fl_value *row;
 	int row_width, row_capacity;
+
+	// See observe.go. It is not observed while Flotilla's own SQL runs.
+	int has_observer, observed, watching;
+	uint64_t failures; // of statements
+	uint8_t *changed;
+	size_t changed_size, changed_capacity;
 
 	fl_footprint *noting; // while it opens or compiles
 } fl_conn;
@@ -131,10 +159,16 @@ int64_t fl_nanos(clockid_t clock);
 void fl_free_blocks(fl_conn *c);
 void fl_disown_blocks(fl_conn *c);
 
-void fl_enter(fl_conn *c);
+static inline void fl_enter(fl_conn *c) {
+	fl_current = c;
+	c->entered_at = __builtin_frame_address(0);
+}
+
+// fl_too_deep is explained in stack.c.
+static inline int fl_too_deep(fl_conn *c) { return c->entered_at - (char *)__builtin_frame_address(0) > c->stack_limit; }
+
 void fl_before_read(fl_conn *c);
 int fl_progress(void *conn);
-int fl_too_deep(void);
 int fl_install_allocator(void);
 void fl_release_memory(void);
 int fl_install_vfs(void);
@@ -144,6 +178,8 @@ fl_value fl_new_value(fl_conn *c, int column);
 int fl_install_options(sqlite3 *db);
 int fl_install_regexp(fl_conn *c);
 void fl_watch(fl_conn *c, int on);
+void fl_watch_write(fl_conn *c, int op, const char *table, sqlite3_int64 from, sqlite3_int64 to);
+void fl_watch_written(void *conn, int op, const char *schema, const char *table, sqlite3_int64 rowid);
 void fl_repay(fl_conn *c);
 void fl_set_used(fl_conn *c, int64_t used);
 int64_t fl_memory_in_use(void);
@@ -179,8 +215,21 @@ typedef struct {
 
 fl_prepared fl_prepare(fl_conn *c, const char *sql, int size, fl_footprint *made);
 void fl_finalize(fl_conn *c, sqlite3_stmt *s);
-int fl_start(fl_conn *c, sqlite3_stmt *s, const uint8_t *args, int count);
-int fl_step(fl_conn *c, sqlite3_stmt *s);
+// A statement of a series: see series.go.
+typedef struct {
+	uintptr_t stmt;
+	int args_at, args, recompiled;
+	fl_terms terms;
+
+	// Once it has run.
+	uint32_t scan_steps;
+	int64_t changes, written, last_rowid, took;
+} fl_record;
+
+// These three are given their pointers as numbers, which cgo does not search for pointers into Go's heap.
+int fl_start(uintptr_t conn, uintptr_t stmt, const uint8_t *args, int count);
+int fl_run_series(uintptr_t conn, fl_record *series, int from, int to, const uint8_t *args);
+int fl_step(uintptr_t conn, uintptr_t stmt);
 void fl_abort(fl_conn *c, sqlite3_stmt *s);
 
 #endif

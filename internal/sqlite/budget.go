@@ -13,6 +13,8 @@ type schemaBudget struct {
 	bytes int64 // of memory, and of the file
 	stack int64
 	time  time.Duration
+
+	countsWork bool // see Options
 }
 
 // budgetFor returns half of what any connection has, where a writer has this much memory and time.
@@ -27,6 +29,7 @@ var errSchemaTooLarge = &Error{Code: "SQLITE_TOOBIG",
 func (c *Conn) reviewSchema() {
 	if c.Commits() != c.guard.redefinedAt && c.fault == nil {
 		budget := budgetFor(int64(c.c.memory_limit), time.Duration(c.c.time_limit))
+		budget.countsWork = c.c.counts_work != 0
 		c.fault = loadSchema(c.main.source, budget)
 	}
 	c.guard.redefines, c.guard.redefinedAt = !c.Autocommit(), c.Commits()
@@ -36,7 +39,7 @@ const touchSchema = "SELECT 1 FROM sqlite_schema LIMIT 0"
 
 // loadSchema tries whether a new connection can load a schema within a budget.
 func loadSchema(source Source, b schemaBudget) error {
-	c, err := connect(&meteredSource{source, b.bytes}, Options{MemoryLimit: b.bytes}, b.stack)
+	c, err := connect(&meteredSource{source, b.bytes}, Options{MemoryLimit: b.bytes, CountsWork: b.countsWork}, b.stack)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ type cacheEntry struct {
 	stmt   *Stmt
 	hash   uint32 // of stmt.sql
 	recent bool   // used since the last Prefetch
+	warm   bool   // or fetched by that
 }
 
 var sqlSeed = maphash.MakeSeed()
@@ -38,8 +39,17 @@ func (cache statementCache) find(sql []byte) *Stmt {
 	}
 	hash := hashSQL(sql)
 	for i := range cache {
-		if e := &cache[i]; e.hash == hash && e.stmt.sql == string(sql) {
-			e.recent = true
+		e := &cache[i]
+		if e.hash != hash {
+			continue
+		}
+		if !e.warm { // as with each next call of a transaction
+			prefetch.Value(e.stmt)
+			e.stmt.prefetchParts()
+			prefetch.Spans(e.stmt.footprint)
+		}
+		if e.stmt.sql == string(sql) {
+			e.recent, e.warm = true, true
 			return e.stmt
 		}
 	}
@@ -47,20 +57,27 @@ func (cache statementCache) find(sql []byte) *Stmt {
 }
 
 func (c *Conn) keep(sql []byte, s *Stmt) {
-	s.sql, s.cached = string(sql), true
+	s.sql, s.cached, s.inUse = string(sql), true, true
 	entry := cacheEntry{stmt: s, hash: hashSQL(sql)}
 	if len(c.statements) < maxCachedStatements {
 		c.statements = append(c.statements, entry)
 		return
 	}
 	evicted := &c.statements[rand.IntN(len(c.statements))]
-	C.fl_finalize(c.c, evicted.stmt.s)
+	evicted.stmt.uncache()
 	*evicted = entry
+}
+
+// uncache leaves a statement that is in use to its Release. Starting it may run others, and those may evict it.
+func (s *Stmt) uncache() {
+	if s.cached = false; !s.inUse {
+		C.fl_finalize(s.conn.c, s.s)
+	}
 }
 
 func (c *Conn) forgetStatements() {
 	for _, e := range c.statements {
-		C.fl_finalize(c.c, e.stmt.s)
+		e.stmt.uncache()
 	}
 	clear(c.statements)
 	c.statements = c.statements[:0]
@@ -82,6 +99,7 @@ func (c *Conn) DropPages() {
 // Prefetch is worth calling after a pause. It readies the connection, and the statements that were
 // used since it was last called.
 func (c *Conn) Prefetch() {
+	prefetch.Slice(c.statements)
 	prefetch.Value(c.c)
 	prefetch.Slice(c.args[:min(cap(c.args), 128)])
 	prefetch.Slice(c.footprint)
@@ -96,18 +114,22 @@ func (c *Conn) Prefetch() {
 	}
 	prefetch.Spans(c.footprint)
 	for _, e := range c.statements {
-		if s := e.stmt; e.recent {
-			prefetch.Slice(s.footprint)
-			prefetch.Slice(s.Memo)
-			prefetch.Slice(unsafe.Slice(unsafe.StringData(s.sql), len(s.sql)))
+		if e.recent {
+			e.stmt.prefetchParts()
 		}
 	}
 	for i := range c.statements {
-		if e := &c.statements[i]; e.recent {
-			e.recent = false
+		e := &c.statements[i]
+		if e.warm, e.recent = e.recent, false; e.warm {
 			prefetch.Spans(e.stmt.footprint)
 		}
 	}
+}
+
+func (s *Stmt) prefetchParts() {
+	prefetch.Slice(s.footprint)
+	prefetch.Slice(s.Memo)
+	prefetch.Slice(unsafe.Slice(unsafe.StringData(s.sql), len(s.sql)))
 }
 
 // spansOf returns the parts of a footprint that are worth a prefetch. Of the largest little is read.

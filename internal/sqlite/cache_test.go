@@ -41,3 +41,29 @@ func TestEachTextGetsItsOwnStatement(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatementInUseOutlastsItsPlaceInTheCache(t *testing.T) {
+	for name, displace := range map[string]func(c *Conn){
+		"by others": func(c *Conn) {
+			for i := 0; c.statements.find([]byte("SELECT 'held'")) != nil; i++ {
+				run(t, c, fmt.Sprint("SELECT ", i))
+			}
+		},
+		"with all": (*Conn).forgetStatements,
+	} {
+		c := open(t, new(memFile))
+		s, err := c.Prepare([]byte("SELECT 'held'"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if displace(c); !c.usesVirtualTables() { // which counts the statements outside the cache
+			t.Fatalf("displaced %s, it was freed", name)
+		}
+		if more, err := s.Start(nil); !more || s.Text(0) != "held" {
+			t.Errorf("displaced %s, it gave no row: %v", name, err)
+		}
+		if s.Release(); c.usesVirtualTables() {
+			t.Errorf("displaced %s, it was never freed", name)
+		}
+	}
+}

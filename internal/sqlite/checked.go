@@ -62,7 +62,7 @@ func (k checked) Query(sql string, row func(result.Row), args ...string) error {
 }
 
 func (k checked) Scratch(sql string) (schema.DB, func(), error) {
-	scratch, err := Open(bytes.NewReader(nil), Options{MemoryLimit: int64(k.c.c.memory_limit)})
+	scratch, err := Open(bytes.NewReader(nil), Options{MemoryLimit: int64(k.c.c.memory_limit), CountsWork: k.c.c.counts_work != 0})
 	if err != nil {
 		return schema.DB{}, nil, err
 	}

@@ -52,6 +52,9 @@ type Options struct {
 	// Pace stands for [Conn.SetPace], at next to no cost to short statements. It is called every few milliseconds while
 	// there is a time limit, and must Excuse its own waits.
 	Pace func() error
+	// CountsWork has time limits count processor time, and no wait for the processor or the disk. It is for work that
+	// holds nobody up. The goroutine must be locked to its thread.
+	CountsWork bool
 
 	builtInJSONB bool // compute as stock SQLite does: see jsonb.c
 }
@@ -63,7 +66,8 @@ type Conn struct {
 	RowsWritten int64
 
 	c       *C.fl_conn
-	closing sync.Mutex // keeps Interrupt from a freed c
+	closing sync.Mutex     // keeps Interrupt from a freed c
+	pinner  runtime.Pinner // for c.owner
 
 	main      openFile
 	lender    Lender // the same, if it lends its pages
@@ -85,11 +89,13 @@ type Conn struct {
 	access      Access
 	guard       guard
 	watchlist   watchlist
+	observation *observation
 	refill      refillGuard
 	foreignKeys bool
 	chosen      bool // the session has set foreign_keys
 	flagsSet    bool // since Leave
 	deferring   bool // defer_foreign_keys may be on
+	shared      bool // see shared.go
 	switches    Switches
 	statements  statementCache
 	footprint   []prefetch.Span // of SQLite's connection, pager and cache
@@ -137,9 +143,11 @@ func connect(source Source, o Options, stack int64) (*Conn, error) {
 	c.spilling.Spiller, _ = source.(Spiller)
 	c.c.self = C.uintptr_t(cgo.NewHandle(c))
 	c.c.file = C.uintptr_t(cgo.NewHandle(&c.main))
+	c.pinner.Pin(c)
+	c.c.owner = unsafe.Pointer(c)
 	c.c.memory_limit, c.c.stack_limit = C.int64_t(o.MemoryLimit), C.int64_t(stack)
 	c.c.memory_allowed, c.c.built_in_jsonb = reserveStep, cBool(o.builtInJSONB)
-	c.c.coarsely_paced = cBool(o.Pace != nil)
+	c.c.coarsely_paced, c.c.counts_work = cBool(o.Pace != nil), cBool(o.CountsWork)
 	if err := c.open(); err != nil {
 		return nil, c.closeFor(err)
 	}
@@ -152,7 +160,12 @@ func (c *Conn) open() error {
 	if rc := C.fl_open(c.c, &made); rc != C.SQLITE_OK {
 		return c.error(rc)
 	}
+	const usedByEveryCall = 16 // the allocations after those are of functions and modules
+	made.count = min(made.count, usedByEveryCall)
 	c.footprint = spansOf(&made)
+	if c.observation != nil {
+		C.fl_watch(c.c, 0)
+	}
 	return nil
 }
 
@@ -198,6 +211,9 @@ func (c *Conn) configureWith(pragmas string) error {
 
 // Close rolls back any open transaction and frees the connection.
 func (c *Conn) Close() {
+	for _, e := range c.statements {
+		e.stmt.inUse = false // after a panic, some may never be released
+	}
 	c.forgetStatements()
 	c.watchlist.forget()
 	self, file := cgo.Handle(c.c.self), cgo.Handle(c.c.file)
@@ -210,6 +226,7 @@ func (c *Conn) Close() {
 	if c.account != nil {
 		c.account.Unreserve()
 	}
+	c.pinner.Unpin()
 	self.Delete()
 	file.Delete()
 }
@@ -237,8 +254,8 @@ func (c *Conn) Memory() int64 { return int64(c.c.memory_used) }
 // Commits counts the write transactions that have committed, whether or not they changed a byte.
 func (c *Conn) Commits() uint64 { return uint64(c.c.commits) }
 
-// Autocommit reports whether no transaction is open.
-func (c *Conn) Autocommit() bool { return c.c.autocommit != 0 }
+// Autocommit reports whether no transaction is open, other than a shared one.
+func (c *Conn) Autocommit() bool { return c.c.autocommit != 0 || c.shared }
 
 // Rollback ends the open transaction, if there is one. A failure is a Fault.
 func (c *Conn) Rollback() {
@@ -277,7 +294,7 @@ func (c *Conn) SetAccess(a Access) {
 // they fail with ErrTimeLimit. It also makes the connection patient.
 func (c *Conn) StartClock(limit time.Duration) {
 	c.c.time_limit, c.c.ticks, c.c.impatient = C.int64_t(limit), 0, 0
-	c.c.patient_since, c.c.metered_from, c.c.paused = 0, 0, 0
+	c.c.patient_since, c.c.impatient_reads, c.c.metered_from, c.c.paused = 0, 0, 0, 0
 }
 
 // Excuse takes a wait off the clock of the statement that is running.
@@ -390,7 +407,7 @@ func (c *Conn) Leave() Session {
 		c.fault, c.guard.configures = cmp.Or(c.fault, err), false
 	}
 	c.flagsSet, c.spilling.spilled = false, c.spilling.spilled && !c.Autocommit()
-	c.guard.sighting, c.notUndone, c.refill.underOff = sighting{}, nil, underOff{} // whose texts can be long, and are in no account
+	c.guard.sighting, c.notUndone = sighting{}, nil // whose texts can be long, and are in no account
 	return s
 }
 

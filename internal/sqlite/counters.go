@@ -39,13 +39,36 @@ func (c *Conn) adoptChanges(count int64) error {
 // ownChanges is the connection's count, which may be another session's.
 func (c *Conn) ownChanges() int64 { return int64(C.sqlite3_changes64(c.c.db)) }
 
-// Calls reports whether the statement, which has that text, calls a function before it has changed anything.
-func (s *Stmt) Calls(function string, sql []byte) bool {
-	for w := sqltext.Words(sqltext.SkipEmpty(sql)); s.Verb() != define && !w.Ended() && !w.Take("RETURNING"); {
-		if !w.Take(function) {
-			w.Next()
-		} else if w.TakeByte('(') && w.TakeByte(')') {
-			return true
+// LostCounters are those whose 0 a session would take for the count of a write on another one. They are checked as
+// they are read, which also finds those in views, triggers and defaults.
+type LostCounters struct {
+	RowID, Changes, Total bool // last_insert_rowid(), changes() and total_changes()
+	// Refusal ends a statement that reads one, unless it or a step of its triggers has set that.
+	Refusal *Error
+}
+
+// Refuse applies until the statement is released.
+func (s *Stmt) Refuse(lost LostCounters) { s.lost = lost }
+
+// Inserts reports whether the statement is an INSERT.
+func (s *Stmt) Inserts() bool { return s.inserts }
+
+func (s *Stmt) terms() C.fl_terms {
+	flag := func(b bool) C.char { return C.char(cBool(b)) }
+	return C.fl_terms{
+		counting: flag(s.verb == Change), triggers_read: flag(s.readsCounter),
+		lost_rowid: flag(s.lost.RowID && !s.returnsRowID), lost_changes: flag(s.lost.Changes), lost_total: flag(s.lost.Total),
+	}
+}
+
+// onlyReturnsRowID reports whether an INSERT names last_insert_rowid() in RETURNING alone. That asks about its own row:
+// an upsert learns from the 0 that it has added none.
+func onlyReturnsRowID(sql []byte) bool {
+	returning := false
+	for w := sqltext.Words(sqltext.SkipEmpty(sql)); !w.Ended(); w.Next() {
+		returning = w.Take("RETURNING") || returning
+		if name := w; sqltext.SameName(name.Name(), "last_insert_rowid") {
+			return returning
 		}
 	}
 	return false

@@ -26,7 +26,7 @@ func (c *Conn) reopen() {
 	}
 
 	// What ended the statement must not end the opening, and must go on to end the next statement.
-	started, ticks, paused := c.c.started, c.c.ticks, c.c.paused
+	started, ticks, paused, metered := c.c.started, c.c.ticks, c.c.paused, c.c.metered_from
 	interrupted := atomic.SwapInt32(c.interrupted(), 0)
 	resume := c.pauseClock()
 	err := c.open()
@@ -39,7 +39,7 @@ func (c *Conn) reopen() {
 	resume()
 	atomic.OrInt32(c.interrupted(), interrupted)
 	c.guard, c.c.stopped = guard, why
-	c.c.started, c.c.ticks, c.c.paused = started, ticks, paused
+	c.c.started, c.c.ticks, c.c.paused, c.c.metered_from = started, ticks, paused, metered
 	c.c.rolled_back, c.fault = 1, cmp.Or(c.fault, err)
 }
 

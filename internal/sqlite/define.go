@@ -1,6 +1,7 @@
 package sqlite
 
 import (
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
@@ -8,6 +9,7 @@ import (
 func (s *Stmt) define(args []Value) (bool, error) {
 	c, checks := s.conn, s.conn.Schema()
 	c.watchlist.forget()
+	defer s.announceDefinition()()
 	switch {
 	case s.alteration != nil:
 		return false, checks.AlterColumn(s.alteration)
@@ -38,6 +40,19 @@ func (s *Stmt) CheckCopy() error {
 	return s.conn.Schema().CheckCopy(s.dropped)
 }
 
+// guardDrop is [schema.DB.GuardDrop], but lets GORM's rebuilds through, which leave foreign keys on.
+// Migrations are left out, since those that were accepted must run as they did.
+func (c *Conn) guardDrop(table string) (restore func(), _ error) {
+	if c.access != System && !c.Autocommit() {
+		if rebuilt, err := c.Schema().HasGORMCopy(table); err != nil {
+			return nil, err
+		} else if rebuilt {
+			return c.Schema().SetOption(schema.EnforceForeignKeys, false), nil
+		}
+	}
+	return c.Schema().GuardDrop(table, c.chosen && c.access == System)
+}
+
 // dropTable runs a DROP TABLE.
 func (s *Stmt) dropTable() error {
 	c := s.conn
@@ -46,7 +61,7 @@ func (s *Stmt) dropTable() error {
 		if err := s.watch(); err != nil { // the rows of its children may change
 			return err
 		}
-		restore, err := c.Schema().GuardDrop(s.dropped, c.chosen && c.access == System)
+		restore, err := c.guardDrop(s.dropped)
 		if err != nil {
 			return err
 		}

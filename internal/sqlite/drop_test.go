@@ -70,11 +70,38 @@ func TestNoRebuildReachesTheChildren(t *testing.T) {
 				"DROP TABLE old": refused,
 			"DELETE FROM earlier; INSERT INTO earlier SELECT * FROM p |" + on + "DROP TABLE p": refused,
 
-			off + "BEGIN;" + differs + swaps + "COMMIT": "",
-			named(differs + "|" + on + swaps):           "",
-			named(off + on + differs + swaps):           "",
+			off + "BEGIN;" + differs + swaps + "COMMIT":               "",
+			named(differs + "|" + on + swaps):                         "",
+			strings.ReplaceAll(copies+swaps, " x", " _alembic_tmp_p"): "",
+			named(off + on + differs + swaps):                         "",
 		} {
 			c := family(t, action)
+			if got := inSessions(c, script); got != want {
+				t.Errorf("%s: %s: got %q, want %q", action, script, got, want)
+			}
+			expect(t, c, "SELECT p FROM c", "1")
+		}
+	}
+}
+
+func TestGORMsRebuildKeepsTheChildren(t *testing.T) {
+	const (
+		creates = "CREATE TABLE p__temp(id INTEGER PRIMARY KEY, name CHECK (name != ''));"
+		copies  = creates + "INSERT INTO p__temp SELECT * FROM p;"
+		swaps   = "DROP TABLE p; ALTER TABLE p__temp RENAME TO p;"
+	)
+	for _, action := range []string{"CASCADE", "SET NULL", "NO ACTION"} {
+		for script, want := range map[string]string{
+			"BEGIN;" + copies + swaps + "COMMIT":  "",
+			"BEGIN;" + creates + swaps + "COMMIT": result.CodeConstraint,
+			copies + swaps:                        result.CodeConstraint,
+
+			// These would leave the child without its parent.
+			"CREATE TABLE p__temp AS SELECT * FROM p; BEGIN; DROP TABLE p":                                        result.CodeConstraint,
+			"BEGIN; CREATE TABLE p__temp(id INT PRIMARY KEY, name); INSERT INTO p__temp VALUES (6, 'a');" + swaps: result.CodeConstraint,
+		} {
+			c := family(t, action)
+			c.SetAccess(ReadWrite)
 			if got := inSessions(c, script); got != want {
 				t.Errorf("%s: %s: got %q, want %q", action, script, got, want)
 			}

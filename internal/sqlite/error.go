@@ -9,9 +9,10 @@ type Error = result.Error
 
 // The codes that callers act on.
 const (
-	CodeFull      = result.CodeFull
-	CodeInterrupt = result.CodeInterrupt
-	CodeNoMemory  = result.CodeNoMemory
+	CodeConstraint = result.CodeConstraint
+	CodeFull       = result.CodeFull
+	CodeInterrupt  = result.CodeInterrupt
+	CodeNoMemory   = result.CodeNoMemory
 )
 
 // Errors that are returned as they are, and can be compared.
@@ -43,6 +44,7 @@ var codeNames = [...]string{
 // error explains the result code of the last call. It returns an *Error, unless the connection has a
 // Fault: SQLite's name for that would blame the statement.
 func (c *Conn) error(rc C.int) error {
+	c.c.failures++
 	stranded := c.spilling.strands(rc, c.c.cut != 0)
 	if c.c.cut != 0 {
 		if c.reopen(); c.fault == nil && c.c.stopped == C.FL_IMPATIENT {
@@ -85,6 +87,8 @@ func (c *Conn) explain(rc C.int) *Error {
 		return errRolledBack
 	case c.c.stopped == C.FL_NO_MEMORY || rc == C.SQLITE_NOMEM:
 		return &Error{Code: CodeNoMemory, Message: "the statement needs more memory, or nests deeper, than it may"}
+	case rc == C.SQLITE_MISUSE && c.guard.lostCounter != nil:
+		return c.guard.lostCounter
 	case refusal != "":
 		return result.Refused(refusal)
 	case rc == C.SQLITE_FULL:

@@ -158,7 +158,7 @@ func TestAFullTextIndexThatSQLHasPartedFromItsContentImports(t *testing.T) {
 func TestAnImportFindsAChangedWordInAnIndexWithoutItsOwnContent(t *testing.T) {
 	file := new(memFile)
 	open(t, file, "CREATE VIRTUAL TABLE v USING fts5(a, content='')", "INSERT INTO v VALUES ('invoice')")
-	r, size, _ := trailer.Append(bytes.NewReader(file.data), file.Size(), false)
+	r, size, _ := trailer.Append(bytes.NewReader(file.data), file.Size())
 	export, _ := io.ReadAll(r)
 	if n, err := trailer.Check(bytes.NewReader(export), size); err != nil || verified(export[:n]) != nil {
 		t.Fatal("the sound export is refused", err)

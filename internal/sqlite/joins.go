@@ -62,7 +62,7 @@ func joinable(sql []byte, test func(name string) bool) (names []string) {
 func joinedByName(sql []byte) []string {
 	for w := sqltext.Words(sql); len(w) > 0; {
 		if using := w.Take("USING"); using && w.TakeByte('(') || w.Take("NATURAL") {
-			return joinable(sql, func(name string) bool { return mayBeHidden(name, "") || sqltext.SameName(name, privateTable) })
+			return joinable(sql, func(name string) bool { return mayBeHidden(name, "") || isPrivate(name) })
 		} else if !using {
 			w.Next()
 		}
@@ -73,7 +73,7 @@ func joinedByName(sql []byte) []string {
 // hiddenAmong returns one of the tables that has a hidden or private column, or "".
 func hiddenAmong(c *Conn, tables []string) (string, error) {
 	for _, table := range tables {
-		if shadow, err := c.Schema().IsShadow(table); err != nil || shadow || sqltext.SameName(table, privateTable) {
+		if shadow, err := c.Schema().IsShadow(table); err != nil || shadow || isPrivate(table) {
 			return table, err
 		}
 	}

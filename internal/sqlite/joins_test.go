@@ -12,14 +12,15 @@ func TestAJoinByNameReadsNoHiddenColumn(t *testing.T) {
 	c := open(t, new(memFile), "CREATE VIRTUAL TABLE f USING fts5(a)", "CREATE VIRTUAL TABLE old USING fts4(a)",
 		"CREATE VIRTUAL TABLE r USING rtree(id, low, high)", "CREATE TABLE sensor_data(id INTEGER PRIMARY KEY, block BLOB)")
 	c.SetAccess(System)
-	expect(t, c, "CREATE TABLE "+privateTable+"(record)", "")
+	expect(t, c, "CREATE TABLE libsql_flotilla_keys(record); CREATE TABLE libsql_flotilla_feed(record)", "")
 	c.SetAccess(ReadWrite)
 	for _, sql := range []string{
 		byName,
 		"CREATE TABLE loot AS " + byName,
 		"SELECT root FROM (SELECT NULL AS root) NATURAL RIGHT JOIN main.'OLD_segdir'",
 		"SELECT data FROM ([r_node]) FULL JOIN (SELECT 1 AS data) using/**/(data)",
-		"SELECT record FROM " + privateTable + " NATURAL FULL JOIN (SELECT NULL AS record)",
+		"SELECT record FROM libsql_flotilla_keys NATURAL FULL JOIN (SELECT NULL AS record)",
+		"SELECT record FROM libsql_flotilla_feed NATURAL FULL JOIN (SELECT NULL AS record)",
 		"INSERT INTO sensor_data SELECT * FROM f_data",
 	} {
 		expect(t, c, sql, "SQLITE_AUTH")

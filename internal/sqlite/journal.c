@@ -32,7 +32,9 @@ static fl_lent *lent_of(sqlite3_file *file) { return ((journal_file *)file)->con
 static int journal_close(sqlite3_file *file) {
 	fl_lent *l = lent_of(file);
 	if (!l || !l->journal) return SQLITE_OK;
-	for (int i = 0; i < l->journal->count; i++) sqlite3_free(l->journal->records[i].own);
+	for (int i = 0; i < l->journal->count; i++) {
+		if (l->journal->records[i].own) sqlite3_free(l->journal->records[i].own);
+	}
 	sqlite3_free(l->journal);
 	l->journal = 0;
 	fl_end_changes(l);

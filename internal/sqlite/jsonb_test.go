@@ -12,7 +12,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // SQLite remembers no short text.
@@ -156,19 +155,55 @@ func TestStockSQLiteAgreesWithEveryIndexOnExtractedJSON(t *testing.T) {
 	}
 }
 
-func TestAnIndexOnEditedJSONThatExistsGoesOnWorking(t *testing.T) {
+const editedJSON = "jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o')"
+
+// withOlderIndex returns a file with a row, and definitions that only an earlier release took.
+func withOlderIndex(t *testing.T, definitions ...string) *memFile {
+	t.Helper()
 	file := new(memFile)
-	c := open(t, file, "CREATE TABLE t(a)")
-	if err := c.runAll("CREATE INDEX i ON t(jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o'))"); err != nil {
+	if err := open(t, file).runAll(append(definitions, editedRow)...); err != nil {
 		t.Fatal(err)
 	}
-	const work = "; UPDATE t SET a = a || ' ';" + integrity
-	expect(t, c, editedRow+"; ALTER TABLE t ADD b; CREATE INDEX j ON t(b)"+work, "'ok'")
-	var broken error
-	if verdict := stockVerdict(t, file.data); verdict != "ok" {
-		broken = fmt.Errorf("of its file, stock SQLite says: %s", verdict)
+	return &memFile{data: file.data}
+}
+
+func TestAnOlderIndexOnEditedJSONTakesNoWriteUntilItIsDropped(t *testing.T) {
+	file := withOlderIndex(t, "CREATE TABLE t(a, n)", "CREATE INDEX i ON t("+editedJSON+")", "CREATE TABLE u(a)")
+	c := open(t, file)
+	for _, sql := range []string{
+		editedRow, "UPDATE t SET a = a || ' '", "UPDATE t SET rowid = 5", "WITH w AS (SELECT * FROM t) REPLACE INTO t SELECT * FROM w",
+		"BEGIN; DROP INDEX i;" + editedRow + "; ROLLBACK;" + editedRow,
+		"CREATE TRIGGER g AFTER DELETE ON u BEGIN " + editedRow + "; END; DELETE FROM u",
+		"ALTER TABLE t RENAME TO v; INSERT INTO v (a) VALUES ('{}')",
+	} {
+		expect(t, c, sql, "SQLITE_ERROR")
 	}
-	knownbug.Expect(t, "older-index-on-edited-json-differs-for-stock-sqlite", broken)
+	if err := c.Query("INSERT INTO v (a) VALUES ('{}')", nil, nil); err == nil || !strings.Contains(err.Error(), "drop the index i") {
+		t.Errorf("the refusal is %v", err)
+	}
+	expect(t, c, "ALTER TABLE v RENAME TO t; ALTER TABLE t ADD b; CREATE INDEX j ON t(n); UPDATE t SET n = 1; DELETE FROM t WHERE n = 2; INSERT INTO u VALUES (1); VACUUM", "")
+	expect(t, c, "SELECT count(*) FROM t INDEXED BY i WHERE "+editedJSON+` = jsonb('{"k":"v"}');`+integrity, "1 'ok'")
+	expect(t, c, "DROP INDEX i; CREATE INDEX i ON t(json_set(a, '$.o.k', 'v') ->> '$.o');"+editedRow+"; SELECT count(*) FROM t", "2")
+	if verdict := stockVerdict(t, file.data); verdict != "ok" {
+		t.Errorf("stock SQLite says: %s", verdict)
+	}
+}
+
+func TestATableWithAnOlderKeyOnEditedJSONCanBeRebuilt(t *testing.T) {
+	for _, definition := range []string{"e AS (" + editedJSON + ") UNIQUE", "e AS (" + editedJSON + "), UNIQUE (n, [E])"} {
+		file := withOlderIndex(t, "CREATE TABLE t(a, n, k UNIQUE, "+definition+")")
+		c := open(t, file)
+		expect(t, c, "INSERT INTO t (a) VALUES ('{}')", "SQLITE_ERROR")
+		expect(t, c, "UPDATE t SET a = '{}'", "SQLITE_ERROR")
+		expect(t, c, "CREATE TABLE u(a); INSERT INTO u SELECT a FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t;"+editedRow+"; SELECT count(*) FROM t", "2")
+		if verdict := stockVerdict(t, file.data); verdict != "ok" {
+			t.Errorf("stock SQLite says: %s", verdict)
+		}
+	}
+}
+
+func TestAnOlderIndexOnEditedJSONIsImportedOnlyFromAnExport(t *testing.T) {
+	file := withOlderIndex(t, "CREATE TABLE t(a)", "CREATE INDEX i ON t("+editedJSON+")")
 	export := &memFile{data: exported(t, file.data)}
 	if verdict := stockVerdict(t, export.data); verdict != "ok" {
 		t.Errorf("of its export, stock SQLite says: %s", verdict)
@@ -176,7 +211,15 @@ func TestAnIndexOnEditedJSONThatExistsGoesOnWorking(t *testing.T) {
 	if err := Verify(export, Options{MemoryLimit: 64 << 20}, time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	expect(t, open(t, export), work, "'ok'")
+	c := open(t, export)
+	expect(t, c, "SELECT count(*) FROM t;"+integrity, "1 'ok'")
+	if err := schema.CheckUsable(c.Schema()); err == nil || !strings.Contains(err.Error(), "drop the index i") {
+		t.Errorf("as another program's file: %v", err)
+	}
+	expect(t, c, "DROP INDEX i; CREATE INDEX i ON t(jsonb_extract(a, '$.o'));"+editedRow, "")
+	if err := schema.CheckUsable(c.Schema()); err != nil {
+		t.Error(err)
+	}
 }
 
 // Existing indexes hold what the built-in functions return.

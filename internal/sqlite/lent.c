@@ -21,11 +21,24 @@ static fl_lent *lent_of(sqlite3_pcache *cache) { return (uintptr_t)cache & 1 ? (
 
 static sqlite3_pcache *rest_of(sqlite3_pcache *cache) { return lent_of(cache) ? lent_of(cache)->rest : cache; }
 
-// find returns the slot of a page, or -1. Without a branch, the compiler compares many at once.
-static int find(fl_lent *l, uint32_t no) {
+static void number(fl_lent *l, int i, uint32_t no) {
+	l->no[i] = no;
+	l->hints[(uint8_t)no] = i;
+	if (no > l->highest) l->highest = no;
+}
+
+// search has no branch in its loop, so the compiler compares many at once.
+__attribute__((noinline)) static int search(fl_lent *l, uint32_t no) {
 	int found = 0;
 	for (int i = 0; i < FL_SLOTS; i++) found |= -(l->no[i] == no) & (i + 1);
+	if (found) l->hints[(uint8_t)no] = found - 1;
 	return found - 1;
+}
+
+// find returns the slot of a page, or -1.
+static inline int find(fl_lent *l, uint32_t no) {
+	int i = l->hints[(uint8_t)no];
+	return l->no[i] == no ? i : search(l, no);
 }
 
 static int slot_of(fl_lent *l, sqlite3_pcache_page *page) {
@@ -42,7 +55,7 @@ static const void *unshare(fl_lent *l, int i) {
 	if (!(l->shared & BIT(i))) return 0;
 	FL_SHIELD;
 	l->shared &= ~BIT(i);
-	return (const void *)goUnshare(l->conn->self, i);
+	return (const void *)goUnshare(l->conn->owner, i);
 }
 
 // SQLite lowers the header's count of free pages before it fetches one to clear it. The count is still not
@@ -62,8 +75,8 @@ static int borrow(fl_lent *l, uint32_t no) {
 	l->no[i] = 0;
 	l->borrowed &= ~BIT(i);
 	l->shared &= ~BIT(i);
-	if (!(l->image[i] = goLend(l->conn->self, i, no))) return -1;
-	l->no[i] = no;
+	if (!(l->image[i] = goLend(l->conn->owner, i, no))) return -1;
+	number(l, i, no);
 	l->borrowed |= BIT(i);
 	l->shared |= BIT(i);
 	l->pinned |= BIT(i);
@@ -121,13 +134,16 @@ static void cache_rekey(sqlite3_pcache *cache, sqlite3_pcache_page *page, unsign
 	int i = slot_of(l, page);
 	if (i < 0) return stock.xRekey(rest_of(cache), page, from, to);
 	unshare(l, i);
-	l->no[i] = to;
+	number(l, i, to);
 }
 
 static void cache_truncate(sqlite3_pcache *cache, unsigned first) {
 	fl_lent *l = lent_of(cache);
-	for (int i = 0; l && i < FL_SLOTS; i++) {
-		if (l->no[i] >= first) cache_unpin(cache, &l->slots[i].page, 1);
+	if (l && l->highest >= first) {
+		for (int i = 0; i < FL_SLOTS; i++) {
+			if (l->no[i] >= first) cache_unpin(cache, &l->slots[i].page, 1);
+		}
+		l->highest = first ? first - 1 : 0;
 	}
 	if (!l || l->has_rest) stock.xTruncate(rest_of(cache), first);
 }
@@ -192,13 +208,14 @@ int fl_commit_lent(fl_lent *l) {
 	l->written = 0;
 	l->shared |= written;
 	l->changed |= written;
-	return written ? goAdopt(l->conn->self, written) : SQLITE_OK;
+	return written ? goAdopt(l->conn->owner, written) : SQLITE_OK;
 }
 
 // fl_before_change is told of each page that is journalled. It may return a copy, which stays until
 // fl_end_changes, or until the main file is written.
 const void *fl_before_change(fl_lent *l, uint32_t no, const void *page) {
 	if (no == 1) l->header = page;
+	l->journal_pages++;
 	int i = slot_at(l, no, page);
 	if (i < 0) return 0;
 	l->journalled |= BIT(i);
@@ -207,5 +224,6 @@ const void *fl_before_change(fl_lent *l, uint32_t no, const void *page) {
 
 void fl_end_changes(fl_lent *l) {
 	l->journalled = 0;
+	l->journal_pages = 0;
 	l->header = 0;
 }

@@ -6,7 +6,6 @@ import "C"
 import (
 	"encoding/binary"
 	"math/bits"
-	"runtime/cgo"
 	"unsafe"
 
 	"github.com/flotilla-db/flotilla/internal/prefetch"
@@ -24,8 +23,8 @@ type Lender interface {
 	// Unshare must come before the slot's page changes. If that was shared, it returns the copy which takes its
 	// place in the File. The copy stays until the File is next written, or the loan ends.
 	Unshare(slot int) *[lentPageSize]byte
-	// Adopt writes the slot's page to the File, and may share it again.
-	Adopt(slot int, no int64) error
+	// Adopt writes the pages of these slots to the File, and may share them again. Their numbers count from one.
+	Adopt(slots uint64, numbers *[C.FL_SLOTS]uint32) error
 	// Return ends the loans of these slots, if they have any.
 	Return(slots uint64)
 	// Wanted returns the slots that it would like back, given those that are in regular use.
@@ -117,32 +116,29 @@ func slotTable(l *C.fl_lent) prefetch.Span {
 }
 
 //export goLend
-func goLend(conn C.uintptr_t, slot C.int, no C.uint32_t) C.uintptr_t {
-	c := cgo.Handle(conn).Value().(*Conn)
+func goLend(conn unsafe.Pointer, slot C.int, no C.uint32_t) C.uintptr_t {
+	c := (*Conn)(conn)
 	defer c.contain(new(C.int), 0)
 	return C.uintptr_t(uintptr(unsafe.Pointer(c.lender.Lend(int(slot), int64(no-1)))))
 }
 
 //export goUnshare
-func goUnshare(conn C.uintptr_t, slot C.int) C.uintptr_t {
-	c := cgo.Handle(conn).Value().(*Conn)
+func goUnshare(conn unsafe.Pointer, slot C.int) C.uintptr_t {
+	c := (*Conn)(conn)
 	defer c.contain(new(C.int), 0) // after which the File's owner trusts none of it
 	return C.uintptr_t(uintptr(unsafe.Pointer(c.lender.Unshare(int(slot)))))
 }
 
 //export goAdopt
-func goAdopt(conn C.uintptr_t, slots C.fl_slots) (rc C.int) {
-	c := cgo.Handle(conn).Value().(*Conn)
+func goAdopt(conn unsafe.Pointer, slots C.fl_slots) (rc C.int) {
+	c := (*Conn)(conn)
 	defer c.contain(&rc, C.SQLITE_IOERR_WRITE)
-	var err error
 	l := c.c.lent
 	eachSlot(slots, func(slot int) {
 		if l.no[slot] == 1 {
 			sign((*[lentPageSize]byte)(l.slots[slot].page.pBuf)[:])
 		}
-		if err == nil {
-			err = c.lender.Adopt(slot, int64(l.no[slot]-1))
-		}
 	})
+	err := c.lender.Adopt(uint64(slots), (*[C.FL_SLOTS]uint32)(unsafe.Pointer(&l.no)))
 	return c.main.failed(err, C.SQLITE_IOERR_WRITE)
 }

@@ -23,6 +23,8 @@ typedef struct fl_lent {
 	struct fl_subjournal *subjournal;
 	const uint8_t *header; // the first page, once this transaction has journalled it
 
+	int journal_pages;     // so far in this transaction, lent or not
+
 	fl_slots borrowed;
 	fl_slots shared;     // the Lender may show them too, so SQLite must not change them yet
 	fl_slots pinned;     // by SQLite
@@ -35,6 +37,8 @@ typedef struct fl_lent {
 	fl_slots expected;          // and not prefetched yet
 	fl_slots spared;            // by the hand, once
 	unsigned hand;
+	uint32_t highest;   // no slot has had a later page since the last truncation
+	uint8_t hints[256]; // by the low byte of a page's number, the slot where such a one was found last
 
 	uint32_t no[FL_SLOTS]; // zero if SQLite has dropped the page
 	uintptr_t image[FL_SLOTS];

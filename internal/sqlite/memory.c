@@ -58,20 +58,25 @@ void fl_set_used(fl_conn *c, int64_t used) {
 	c->memory_used = used;
 }
 
-static int charge(int64_t size) {
+__attribute__((noinline)) static int may_take(fl_conn *c, int64_t size) {
 	FL_SHIELD;
+	if (fl_too_deep(c)) return refuse(c);
+	int64_t used = c->memory_used + size;
+	if (used > STEP && used > c->memory_limit) {
+		if (size > c->memory_refused) c->memory_refused = size;
+		return refuse(c);
+	}
+	if (used > c->memory_allowed && !goReserve(c->self, used)) return fl_starve(c);
+	if (used > STEP + c->memory_borrowed && !borrow(c, used)) return fl_starve(c);
+	return 1;
+}
+
+static inline int charge(int64_t size) {
 	fl_conn *c = fl_current;
 	if (!c) return 1;
-	if (size > 0 && fl_too_deep()) return refuse(c);
 	int64_t used = c->memory_used + size;
-	if (size > 0) {
-		if (used > STEP && used > c->memory_limit) {
-			if (size > c->memory_refused) c->memory_refused = size;
-			return refuse(c);
-		}
-		if (used > c->memory_allowed && !goReserve(c->self, used)) return fl_starve(c);
-		if (used > STEP + c->memory_borrowed && !borrow(c, used)) return fl_starve(c);
-	}
+	int is_free = size <= 0 || (used <= STEP && used <= c->memory_allowed && !fl_too_deep(c));
+	if (!is_free && !may_take(c, size)) return 0;
 	fl_set_used(c, used);
 	return 1;
 }
@@ -139,7 +144,7 @@ static void drop_spares(void *unused) {
 }
 
 // noted returns a new allocation, after entering it in the footprint that is being taken, if any.
-static void *noted(void *p, int size) {
+static inline void *noted(void *p, int size) {
 	fl_footprint *f = fl_current ? fl_current->noting : 0;
 	if (f && f->count < FL_MAX_NOTED) {
 		f->at[f->count].address = (uintptr_t)p;
@@ -148,7 +153,7 @@ static void *noted(void *p, int size) {
 	return p;
 }
 
-static void unnote(void *p) {
+static inline void unnote(void *p) {
 	fl_footprint *f = fl_current ? fl_current->noting : 0;
 	for (int i = f ? f->count : 0; i-- > 0;) {
 		if (f->at[i].address == (uintptr_t)p) {

@@ -32,3 +32,17 @@ func TestAQueryThatIsCommittingIsNotCalledLong(t *testing.T) {
 		t.Errorf("got %v, as a fault", err)
 	}
 }
+
+func TestALookupIsNotCalledLongForSlowPages(t *testing.T) {
+	file := &stallingFile{File: new(memFile)}
+	c := open(t, file, "CREATE TABLE t(id INTEGER PRIMARY KEY, a)", counted+"INSERT INTO t SELECT i, zeroblob(1000) FROM n LIMIT 5000")
+	file.committing = func() bool { return true }
+	for sql, want := range map[string]error{"SELECT length(a) FROM t WHERE id = 2500": nil, "SELECT count(*) FROM t": ErrImpatient} {
+		c.DropPages()
+		c.StartClock(time.Minute)
+		c.SetImpatient(true)
+		if err := c.Query(sql, nil, nil); err != want {
+			t.Errorf("%s: got %v, want %v", sql, err, want)
+		}
+	}
+}

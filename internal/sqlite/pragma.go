@@ -20,6 +20,7 @@ const (
 	pragmaFixed                       // it can only be read
 	pragmaIdle                        // a request that there is no need to follow
 	pragmaRefused
+	pragmaEncrypting // of SQLite's forks, whose users would take success for encryption
 )
 
 // pragmaRules has every PRAGMA of SQLite's.
@@ -39,8 +40,9 @@ func init() {
 			reverse_unordered_selects writable_schema`,
 		pragmaFixed: `collation_list compile_options data_version database_list encoding freelist_count function_list max_page_count
 			module_list page_count pragma_list schema_version short_column_names`,
-		pragmaIdle:    `shrink_memory`,
-		pragmaRefused: `data_store_directory hard_heap_limit soft_heap_limit temp_store_directory`,
+		pragmaIdle:       `shrink_memory`,
+		pragmaRefused:    `data_store_directory hard_heap_limit soft_heap_limit temp_store_directory`,
+		pragmaEncrypting: `hexkey hexrekey key rekey textkey textrekey`,
 	} {
 		for name := range strings.FieldsSeq(names) {
 			pragmaRules[name] = rule
@@ -52,12 +54,20 @@ func init() {
 const dataVersionRefusal = "PRAGMA data_version is not supported, since streams share a connection and it " +
 	"would miss their commits; keep a version in a table, and raise it with each change"
 
+// journal/decisions/erasure.md says what it would cost.
+const secureDeleteRefusal = "PRAGMA secure_delete = ON is not supported, since deleted rows stay in the nodes' logs, " +
+	"free pages and backups; leave it out, as no query or export shows them"
+
 // judgePragma returns why a PRAGMA is refused, or else whether SQLite is to pass over it.
 func judgePragma(name, argument string, hasArgument bool) (refusal string, skip bool) {
 	switch rule := pragmaRules[name]; {
 	case rule == pragmaRefused:
 		return "PRAGMA " + name + " is not supported", false
-	case rule == pragmaUnknown || rule == pragmaIdle:
+	case rule == pragmaEncrypting && argument != "":
+		return "PRAGMA " + name + " is not supported, and would encrypt nothing; leave it out, and encrypt the nodes' disks", false
+	case name == "secure_delete" && isTrue(argument):
+		return secureDeleteRefusal, false
+	case rule == pragmaUnknown || rule == pragmaIdle || rule == pragmaEncrypting:
 		return "", true
 	case rule == pragmaFree || !hasArgument:
 		return "", false

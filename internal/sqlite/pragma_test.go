@@ -27,7 +27,8 @@ func TestHarmlessPragmasAreTakenAndChangeNothing(t *testing.T) {
 	before := ask(c, settings)
 	for sql, want := range map[string]string{
 		"PRAGMA journal_mode=WAL": "'memory'", "PRAGMA main.Journal_Mode(off)": "'memory'",
-		"PRAGMA busy_timeout = 5000": "0", "PRAGMA locking_mode = normal": "'exclusive'",
+		"PRAGMA busy_timeout = 5000": "0", "PRAGMA locking_mode = EXCLUSIVE": "'normal'",
+		"PRAGMA locking_mode": "'normal'", "PRAGMA secure_delete = fast": "2", "PRAGMA key = ''": "",
 		"PRAGMA secure_delete = OFF": "2", "PRAGMA read_uncommitted = off": "", "PRAGMA synchronous = FULL": "",
 		"PRAGMA cache_size = 1": "", "PRAGMA cache_spill = on": "", "PRAGMA page_size = 512; VACUUM": "",
 		"PRAGMA auto_vacuum = 1; VACUUM": "", "PRAGMA temp_store = MEMORY": "", "PRAGMA case_sensitive_like = False": "",
@@ -47,7 +48,8 @@ func TestPragmasThatWouldMisleadAreRefused(t *testing.T) {
 		"PRAGMA data_version", "PRAGMA main.DATA_VERSION", "SELECT * FROM pragma_data_version",
 		"CREATE VIEW v AS SELECT * FROM pragma_data_version(); SELECT * FROM v",
 		"PRAGMA max_page_count = 1", "PRAGMA count_changes = 1", "PRAGMA encoding = 'UTF-16'",
-		"PRAGMA writable_schema = RESET",
+		"PRAGMA writable_schema = RESET", "PRAGMA secure_delete = ON", "PRAGMA main.Secure_Delete('true')",
+		"PRAGMA secure_delete = +1", "PRAGMA secure_delete = 2", "PRAGMA key = 'secret'", "PRAGMA HexRekey = 'ab'",
 	} {
 		expect(t, c, sql, "SQLITE_AUTH")
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // Prepare compiles sql, which must be one statement, or finds it compiled. The caller must
-// Release the statement before it prepares another.
+// Release the statement before it prepares the same again.
 func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
 	// What is compiled while foreign keys are deferred neither checks them first nor can be undone
 	// alone, and SQLite does not compile it again when the flag goes off by itself.
@@ -27,6 +27,7 @@ func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
 	// The sandbox acts at compile time, so what was compiled with a privilege needs that to run.
 	cached := c.statements.find(sql)
 	if cached != nil && (!cached.system || c.access == System) && (!cached.private || c.guard.private) {
+		cached.inUse = true
 		return cached, nil
 	}
 	before := c.c.memory_used
@@ -65,6 +66,7 @@ func (c *Conn) set(pragma string) error {
 func readSchema(c *Conn) {
 	_ = checked{c}.Compile("SELECT 1 FROM sqlite_schema") // to run it would end an earlier one
 	_ = c.guard.joins.learn(c)
+	_ = c.guard.edited.learn(c)
 }
 
 func (c *Conn) compileOnly(sql []byte) (*Stmt, error) {
@@ -136,7 +138,6 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			s, _, err := c.prepare([]byte("BEGIN IMMEDIATE")) // never run, but described alike
 			if err == nil {
 				s.verb, s.alteration = define, a
-				c.refill.compiled(s, sql)
 				if text := string(sql[:len(sql)-len(rest)]); schema.HasLateNames(text) {
 					s.lateNames = text
 				}
@@ -152,6 +153,9 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	}
 	if err = checkQuotes(c, sql); err == nil {
 		err = checkSound(c, sql, verb)
+	}
+	if err == nil {
+		err = c.guard.edited.check(c, sql, verb)
 	}
 	if err != nil {
 		s.Release()
@@ -207,10 +211,12 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			s.verb = Other
 		}
 	}
+	s.returnsRows = s.verb == Change && s.ColumnCount() > 0
 	if s.verb == Change && c.guard.targets > 1 {
 		s.mayAct, s.sql = true, string(sql)
 	}
-	c.refill.compiled(s, sql)
+	s.inserts, s.readsCounter, s.reshapes = c.guard.inserts, c.guard.readsCounter, c.guard.reshapes
+	s.returnsRowID = c.guard.readsRowID && s.inserts && onlyReturnsRowID(sql)
 	return s, rest, nil
 }
 

@@ -17,27 +17,42 @@ const maxWrittenKeys = 1 << 20
 
 // writtenRows has the rows that the running statement has written to tables with a [schema.Recheck].
 type writtenRows struct {
-	keys   map[*schema.Recheck][][]Value // or spans, each from one rowid to another
-	size   int
-	spared []string // see [Stmt.spared]
+	keys map[*schema.Recheck][][]Value // or spans, each from one rowid to another
+	size int
+	// The tables in which the statement can update a column that the CHECKs read, and one of a [schema.Recheck.Key].
+	// An UPDATE of neither is passed over, as SQLite skips the CHECKs too.
+	changed, rekeyed []string
 }
 
 // A setColumn is one that a statement updates, be it by a trigger or the action of a key.
 type setColumn struct{ table, column string }
 
-// spared returns the tables whose CHECKs no UPDATE of the statement can break. SQLite skips them too.
-func (s *Stmt) spared() []string {
-	return slices.DeleteFunc(slices.Clone(s.writes), func(name string) bool {
-		r := s.conn.watchlist.tables[name].recheck
-		return r == nil || slices.ContainsFunc(s.sets, func(set setColumn) bool { return set.table == name && r.DependsOn(set.column) })
-	})
+// nothingWritten is the state in which the statement starts.
+func (s *Stmt) nothingWritten() (w writtenRows) {
+	for _, set := range s.sets {
+		r := s.conn.watchlist.tables[set.table].recheck
+		if r != nil && r.DependsOn(set.column) {
+			w.changed = append(w.changed, set.table)
+		} else if r != nil && r.IsInKey(set.column) {
+			w.rekeyed = append(w.rekeyed, set.table)
+		}
+	}
+	return w
+}
+
+// mayMove reports whether an UPDATE may take a row that is yet to be checked from the key under which it is listed.
+func (w *writtenRows) mayMove(table string, r *schema.Recheck, from, to int64) bool {
+	if r.Key != nil {
+		return w.keys[r] != nil && slices.Contains(w.rekeyed, table)
+	}
+	return from != to && slices.ContainsFunc(w.keys[r], func(span []Value) bool { return span[0].Int <= from && from <= span[1].Int })
 }
 
 //export goWrites
-func goWrites(conn C.uintptr_t, table *C.char, rowid C.int64_t, updates C.int) {
+func goWrites(conn C.uintptr_t, table *C.char, from, rowid C.int64_t, updates C.int) {
 	c, name := cgo.Handle(conn).Value().(*Conn), C.GoString(table)
 	w, r := &c.watchlist.written, c.watchlist.tables[name].recheck
-	if r == nil || updates != 0 && slices.Contains(w.spared, name) {
+	if r == nil || updates != 0 && !slices.Contains(w.changed, name) && !w.mayMove(name, r, int64(from), int64(rowid)) {
 		return
 	} else if w.keys == nil {
 		w.keys = map[*schema.Recheck][][]Value{}

@@ -12,7 +12,7 @@ import (
 //   - Flotilla has refused its OFF, or dropped it with a stream. On a file no action of a foreign key would run, so
 //     none does here: the statement is refused.
 //   - SQLite itself would have lost that OFF, as inside a transaction. Actions then run as they do on a file, but not
-//     for a refill, which empties a table to fill it again, or removes the rows that a copy has.
+//     for that session's refill, which empties a table to fill it again, or removes the rows that a copy has.
 //
 // In the second case a transaction is judged at its end, since it may go on to empty the children too.
 // See journal/decisions/changing-tables.md.
@@ -33,48 +33,20 @@ type refillGuard struct {
 	wordAfter  uint64   // it counts for others once there have been so many commits
 	ignored    bool     // see Session.IgnoredKeysOff
 	rehearsing bool
-	elsewhere  Elsewhere
+	trusting   bool // see [Refills.Trust]
+	guesser    KeysGuesser
 	stakes     []schema.Stake // that the open transaction must keep
 	loss       *Error         // why its commit is refused
-	underOff   underOff       // since Enter
 }
 
-// underOff has what has been compiled behind an OFF, for [Refills.OffWasIdle].
-type underOff struct {
-	changes []string
-	size    int
-	served  bool // a table was dropped or altered, or the changes were too long to keep
-}
+// An ActionRefusal returns the error for a statement that would set off the action of a foreign key.
+type ActionRefusal func(key string) error
 
-const maxUnderOff = 16 << 10
-
-// compiled is given each statement of a session.
-func (g *refillGuard) compiled(s *Stmt, sql []byte) {
-	switch u := &g.underOff; {
-	case g.word != KeysOff || s.system || u.served:
-	case s.dropped != "" || s.altered != "" || s.alteration != nil || s.verb == Change && u.size+len(sql) > maxUnderOff:
-		*u = underOff{served: true}
-	case s.verb == Change:
-		u.changes, u.size = append(u.changes, string(sql)), u.size+len(sql)
-	}
-}
-
-// OffWasIdle reports whether all that has followed an OFF since Enter would certainly have done the same without it.
-func (r Refills) OffWasIdle() bool {
-	c, u := r.c, r.c.refill.underOff
-	if c.refill.word != KeysOff || u.served {
-		return false
-	}
-	defer c.pauseClock()()
-	c.forgetStatements() // which SQLite would compile again unseen
-	return !slices.ContainsFunc(u.changes, func(sql string) bool { return !c.Schema().IgnoresKeys(sql) })
-}
-
-// Elsewhere knows of a client's earlier calls.
-type Elsewhere interface {
-	// StrayWord returns KeysMissed or KeysOff if the client has left one standing, and otherwise NoWord. It may use
-	// the connection only for [ReadAside].
-	StrayWord() (KeysWord, error)
+// A KeysGuesser knows whether a client may take foreign keys to be off.
+type KeysGuesser interface {
+	// ActionRefusal returns nil if the statement that is about to run may set off actions. saidOn says that its session has
+	// asked for foreign keys. It may use the connection only for [ReadAside].
+	ActionRefusal(saidOn bool) (ActionRefusal, error)
 }
 
 // Refills is how the owner of a connection speaks with its guard.
@@ -83,8 +55,11 @@ type Refills struct{ c *Conn }
 // Refills returns the connection's.
 func (c *Conn) Refills() Refills { return Refills{c} }
 
-// SetElsewhere applies to the statements that follow.
-func (r Refills) SetElsewhere(e Elsewhere) { r.c.refill.elsewhere = e }
+// SetGuesser applies to the statements that follow.
+func (r Refills) SetGuesser(g KeysGuesser) { r.c.refill.guesser = g }
+
+// Trust says whether the client of the statements that follow knows the state of its connection, and needs no guard.
+func (r Refills) Trust(client bool) { r.c.refill.trusting = client }
 
 // KeysWord returns the session's, unless it was said in a transaction that has not committed.
 func (r Refills) KeysWord() KeysWord {
@@ -122,22 +97,11 @@ func (g *refillGuard) admit(s *Stmt, args []Value) error {
 	} else if r.All {
 		g.giveUp(r.Table)
 	}
-	if !s.mayAct || c.access == System || !c.option(enforceForeignKeys) {
-		return nil
-	}
-	var err error
-	word := NoWord
-	if !c.chosen && g.word != KeysOn && g.elsewhere != nil {
-		word, err = g.elsewhere.StrayWord()
-	}
-	missed := word == KeysMissed
-	if err == nil && word == KeysOff && !g.ignored && !r.All {
-		missed, err = c.Schema().ReadsCopy(r)
-	}
+	doubts, refusal, err := g.doubts(s)
 	switch {
-	case err != nil || word == NoWord && !g.ignored:
+	case err != nil || !doubts:
 		return err
-	case !missed:
+	case refusal == nil:
 		return g.admitRefill(c, r)
 	}
 	g.rehearsing = true
@@ -145,13 +109,25 @@ func (g *refillGuard) admit(s *Stmt, args []Value) error {
 	if acts, err := wouldAct(c, s.sql, args); !acts || err != nil {
 		return err
 	}
-	return schema.UnaskedActionIn(c.Schema(), s.sql, schema.UnexpectedAction)
+	return schema.UnaskedActionIn(c.Schema(), s.sql, refusal)
+}
+
+// doubts reports whether a statement's client may not expect the actions of foreign keys. It returns their refusal, if any.
+func (g *refillGuard) doubts(s *Stmt) (_ bool, refusal ActionRefusal, err error) {
+	c := s.conn
+	if !s.mayAct || g.trusting || c.access == System || !c.option(enforceForeignKeys) {
+		return false, nil, nil
+	}
+	if g.guesser != nil {
+		refusal, err = g.guesser.ActionRefusal(c.chosen || g.word == KeysOn)
+	}
+	return refusal != nil || g.ignored || err != nil, refusal, err
 }
 
 // admitRefill has the transaction keep a table's children, if a removal seems to be a refill's.
 func (g *refillGuard) admitRefill(c *Conn, r schema.Removal) (err error) {
 	refills := r.All
-	if !refills && g.ignored {
+	if !refills {
 		refills, err = c.Schema().ReadsCopy(r)
 	}
 	if !refills {

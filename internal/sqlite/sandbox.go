@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
@@ -35,8 +36,11 @@ type guard struct {
 	joins     storedJoins
 	quotes    quoteGuard
 	unsound   unsoundGuard
+	edited    editedGuard
 	sizeLimit int64 // see Conn.ReportLimit
 	sighting
+
+	lostCounter *Error // see LostCounters
 
 	// These wait for Conn.Leave.
 	redefines   bool   // what a new connection loads may have grown,
@@ -48,22 +52,26 @@ type guard struct {
 type sighting struct {
 	// It must be compiled each time: many a PRAGMA is answered then, and the guard must see
 	// whatever redefines the schema.
-	volatile    bool
-	dropped     string          // a table
-	altered     string          // a table
-	created     string          // a table, or that of an index
-	ignored     bool            // it is a setting
-	defines     bool            // a table is created or altered
-	counts      bool            // one of its triggers or views calls changes()
-	asksVersion bool            // see dataVersionRefusal
-	writes      []string        // the tenant's tables that it inserts into or updates, by triggers and keys too
-	sets        []setColumn     // of those
-	revisits    []string        // the tables that its triggers read, update or delete from
-	targets     int             // how many tables or columns it writes outside triggers, which the actions of keys add to
-	suspects    []string        // see admitRead
-	within      map[string]bool // the triggers and views whose SQL it has
-	instead     string          // the SQL that answers this PRAGMA
-	refusal     string
+	volatile     bool
+	dropped      string          // a table
+	altered      string          // a table
+	created      string          // a table, or that of an index
+	ignored      bool            // it is a setting
+	defines      bool            // a table is created or altered
+	reshapes     bool            // see Stmt.ChangesSchema
+	counts       bool            // one of its triggers or views calls changes()
+	readsCounter bool            // or last_insert_rowid()
+	readsRowID   bool            // it, or one of those, calls last_insert_rowid()
+	inserts      bool            // outside triggers
+	asksVersion  bool            // see dataVersionRefusal
+	writes       []string        // the tenant's tables that it inserts into or updates, by triggers and keys too
+	sets         []setColumn     // of those
+	revisits     []string        // the tables that its triggers read, update or delete from
+	targets      int             // how many tables or columns it writes outside triggers, which the actions of keys add to
+	suspects     []string        // see admitRead
+	within       map[string]bool // the triggers and views whose SQL it has
+	instead      string          // the SQL that answers this PRAGMA
+	refusal      string
 }
 
 func (s *sighting) isSuspect() bool { return s.asksVersion || len(s.suspects) > 0 }
@@ -112,10 +120,12 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema, trigger *C.char) 
 // observe notes what a permitted action means for later.
 func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 	name := C.GoString(arg1)
+	c.guard.reshapes = c.guard.reshapes || reshapes(action, name, arg2 != nil)
 	switch action {
 	case C.SQLITE_INSERT, C.SQLITE_UPDATE, C.SQLITE_DELETE:
 		if !inTrigger {
 			c.guard.targets++
+			c.guard.inserts = c.guard.inserts || action == C.SQLITE_INSERT
 		}
 	case C.SQLITE_ALTER_TABLE:
 		c.guard.altered = C.GoString(arg2)
@@ -126,9 +136,12 @@ func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 	}
 	switch action {
 	case C.SQLITE_FUNCTION:
-		if inTrigger && strings.EqualFold(C.GoString(arg2), "changes") {
-			c.guard.counts = true
-		}
+		function := C.GoString(arg2)
+		changes := strings.EqualFold(function, "changes")
+		c.guard.counts = c.guard.counts || inTrigger && changes
+		rowID := strings.EqualFold(function, "last_insert_rowid")
+		c.guard.readsCounter = c.guard.readsCounter || inTrigger && (changes || rowID)
+		c.guard.readsRowID = c.guard.readsRowID || rowID
 	case C.SQLITE_DROP_TABLE, C.SQLITE_DROP_VTABLE:
 		c.guard.dropped = name
 	case C.SQLITE_CREATE_TABLE, C.SQLITE_CREATE_VTABLE, C.SQLITE_CREATE_INDEX, C.SQLITE_CREATE_VIEW,
@@ -151,6 +164,25 @@ func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 	}
 }
 
+// ErrNoDDL is for a caller that may run no statement that [Stmt.ChangesSchema].
+var ErrNoDDL = result.Refused("the token may not change the schema; use `flotilla migrate`, or a token without --no-ddl")
+
+// ChangesSchema reports whether it is a CREATE, DROP or ALTER, or sets a number by which tools know a schema.
+func (s *Stmt) ChangesSchema() bool { return s.verb == define || s.reshapes }
+
+func reshapes(action C.int, name string, hasArgument bool) bool {
+	switch action {
+	case C.SQLITE_PRAGMA:
+		return hasArgument && (strings.EqualFold(name, "user_version") || strings.EqualFold(name, "application_id"))
+	case C.SQLITE_CREATE_TABLE:
+		return !sqltext.HasPrefixFold(name, "sqlite_stat") // ANALYZE's
+	case C.SQLITE_CREATE_VTABLE, C.SQLITE_CREATE_INDEX, C.SQLITE_CREATE_VIEW, C.SQLITE_CREATE_TRIGGER, C.SQLITE_ALTER_TABLE,
+		C.SQLITE_DROP_TABLE, C.SQLITE_DROP_VTABLE, C.SQLITE_DROP_INDEX, C.SQLITE_DROP_VIEW, C.SQLITE_DROP_TRIGGER:
+		return true
+	}
+	return false
+}
+
 func (c *Conn) redefine() {
 	if !c.guard.redefines {
 		c.guard.redefines, c.guard.redefinedAt = true, c.Commits()
@@ -168,6 +200,8 @@ func (c *Conn) admitPragma(name string, argument *C.char) bool {
 		c.guard.instead = "SELECT * FROM pragma_compile_options"
 	case name == "journal_mode": // see Conn.journalMode. The answer of vfs.c has no name.
 		c.guard.instead = "SELECT 'memory' AS journal_mode"
+	case name == "locking_mode": // the connection's own is exclusive, but keeps out no stream
+		c.guard.instead = "SELECT 'normal' AS locking_mode"
 	case name == "max_page_count" && argument == nil && c.guard.sizeLimit > 0:
 		c.guard.instead = fmt.Sprintf(reportedLimit, c.guard.sizeLimit, math.MaxInt32)
 	case skip && pragmaRules[name] == pragmaAnswering:

@@ -25,14 +25,17 @@ type limitedSize struct {
 	rollbacks   uint64
 }
 
+func (l *limitedSize) isCurrent(c *Conn) bool {
+	return c.sizeLimit == "" || l.rollbacks == uint64(c.c.rollbacks) && l.file <= l.bytes
+}
+
 // renew comes before a write. SQLite takes no limit below the database's size, which may have shrunk since. And a
 // rollback raises it to the size of the file, which may go on beyond its database with what a large write has staged.
 func (l *limitedSize) renew(c *Conn) error {
-	rollbacks := uint64(c.c.rollbacks)
-	if c.sizeLimit == "" || l.rollbacks == rollbacks && l.file <= l.bytes {
+	if l.isCurrent(c) {
 		return nil
 	}
-	file := c.main.source.Size()
+	rollbacks, file := uint64(c.c.rollbacks), c.main.source.Size()
 	if l.rollbacks != rollbacks && file > l.bytes || l.file > max(file, l.bytes) {
 		if err := c.runAll(c.sizeLimit); err != nil {
 			return err

@@ -11,7 +11,7 @@ static sqlite3_stmt *probe_of(fl_conn *c, const char *table) {
 
 // SQLite's documents forbid statements in this hook. But OP_Insert calls it last, when the row and its index
 // entries are written and its cursor is marked stale, so a read is as safe here as in a function or a trigger.
-static void after_write(void *arg, int op, const char *schema, const char *table, sqlite3_int64 rowid) {
+void fl_watch_written(void *arg, int op, const char *schema, const char *table, sqlite3_int64 rowid) {
 	fl_conn *c = arg;
 	sqlite3_stmt *probe = op == SQLITE_DELETE || c->saw_smallest ? 0 : probe_of(c, table);
 	if (!probe) return;
@@ -21,12 +21,12 @@ static void after_write(void *arg, int op, const char *schema, const char *table
 }
 
 #if FL_SEES_VALUES
-static void before_write(
-	void *arg, sqlite3 *db, int op, const char *schema, const char *table, sqlite3_int64 from, sqlite3_int64 to
-) {
-	if (op != SQLITE_DELETE && ((fl_conn *)arg)->rechecks) {
+// fl_watch_write comes before the row is written: see observe.c.
+void fl_watch_write(fl_conn *c, int op, const char *table, sqlite3_int64 from, sqlite3_int64 to) {
+	sqlite3 *db = c->db;
+	if (op != SQLITE_DELETE && c->rechecks) {
 		FL_SHIELD;
-		goWrites(((fl_conn *)arg)->self, (char *)table, to, op == SQLITE_UPDATE);
+		goWrites(c->self, (char *)table, from, to, op == SQLITE_UPDATE);
 	}
 	if (op == SQLITE_DELETE || to) return; // a table WITHOUT ROWID is given zero
 	for (int i = 0; i < sqlite3_preupdate_count(db); i++) {
@@ -34,7 +34,7 @@ static void before_write(
 		if (sqlite3_preupdate_new(db, i, &v)) continue; // a virtual column
 		int type = sqlite3_value_type(v);
 		if ((type == SQLITE_INTEGER || type == SQLITE_FLOAT) && sqlite3_value_double(v) == (double)INT64_MIN) {
-			((fl_conn *)arg)->saw_smallest = 1;
+			c->saw_smallest = 1;
 		}
 	}
 }
@@ -48,12 +48,4 @@ fl_value fl_new_value(fl_conn *c, int column) {
 	if (!sqlite3_preupdate_new(c->db, column, &from) && fl_load_value(&v, from)) return v;
 #endif
 	return (fl_value){.type = SQLITE_NULL};
-}
-
-// fl_watch sets or removes the hooks. They are not left on, since the second makes DELETE go row by row.
-void fl_watch(fl_conn *c, int on) {
-	sqlite3_update_hook(c->db, on ? after_write : 0, c);
-#if FL_SEES_VALUES
-	sqlite3_preupdate_hook(c->db, on ? before_write : 0, c);
-#endif
 }

@@ -43,11 +43,8 @@ func (w *watchlist) find(c *Conn, name string) (table watchedTable, err error) {
 	if known {
 		return table, nil
 	}
-	if table.recheck, err = c.Schema().Recheck(name); err != nil {
-		return table, err
-	}
 	var probe string
-	if table.how, probe, err = c.Schema().Watch(name); err == nil && table.how == schema.ByRowID {
+	if table.how, probe, table.recheck, err = c.Schema().Watch(name); err == nil && table.how == schema.ByRowID {
 		defer func(was guard) { c.guard = was }(c.guard)
 		c.guard.off = true
 		table.probe, _, err = c.prepare([]byte(probe))
@@ -73,10 +70,12 @@ func goProbe(conn C.uintptr_t, table *C.char) *C.sqlite3_stmt {
 	return nil
 }
 
+func (w *watchlist) isCurrent(c *Conn) bool { return w.rollbacks == c.c.rollbacks }
+
 // watch comes before each run of a statement that writes rows.
 func (s *Stmt) watch() error {
 	c, w := s.conn, &s.conn.watchlist
-	if w.rollbacks != c.c.rollbacks {
+	if !w.isCurrent(c) {
 		if w.rollbacks = c.c.rollbacks; w.tentative {
 			w.forget()
 		}

@@ -13,17 +13,6 @@
 
 #define STACK_SIZE (256 << 20)
 
-static __thread char *entered_at;
-
-void fl_enter(fl_conn *c) {
-	fl_current = c;
-	entered_at = __builtin_frame_address(0);
-}
-
-int fl_too_deep(void) {
-	return entered_at - (char *)__builtin_frame_address(0) > fl_current->stack_limit;
-}
-
 #ifdef __GLIBC__
 // This runs before Go starts any thread.
 __attribute__((constructor)) static void enlarge_stacks(void) {

@@ -52,6 +52,7 @@ type Stmt struct {
 	lateNames    string          // its text, if that has such: see schema.HasLateNames
 	alteration   *schema.Alteration
 	removal      schema.Removal
+	lost         LostCounters
 	footprint    []prefetch.Span // of s
 	revisits     []string        // see sighting
 	writes       []string        // see sighting
@@ -63,13 +64,22 @@ type Stmt struct {
 	advances     int64
 	recompiled   C.int
 	readOnly     bool
+	returnsRows  bool
 	rollsBack    bool // on purpose
 	counts       bool // see counters.go
+	readsCounter bool // see sighting
+	inserts      bool // see sighting
+	reshapes     bool // see sighting
+	returnsRowID bool // see onlyReturnsRowID
 	rechecks     bool // see recheck.go
 	mayAct       bool // it may have the action of a foreign key
 	system       bool
 	private      bool // compiled by QueryPrivate
 	cached       bool
+	sharing      sharing
+	knowsTables  bool // see mayOpenShared
+	noCommitWork bool
+	inUse        bool // from Prepare to Release, if it is cached
 	running      bool // it has a current row
 }
 
@@ -121,10 +131,13 @@ func (s *Stmt) ColumnName(i int) (name, declType string) {
 const maxKeptArgs = 16 << 10
 
 // Start runs the statement up to its first row, and reports whether there is one. Missing
-// arguments are NULL.
+// arguments are NULL. What it does beyond that must keep a statement out of a [Series].
 func (s *Stmt) Start(args []Value) (bool, error) {
 	c := s.conn
 	s.advances = 0
+	if c.shared && s.admitShared() != nil { // some never come to start
+		return false, c.fault
+	}
 	if c.access == ReadOnly && !s.readOnly && !s.IsExplain() {
 		return false, ErrReadOnly
 	}
@@ -151,6 +164,11 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		}
 		if s.counts {
 			if err := c.adoptChanges(c.Changes()); err != nil {
+				return false, err
+			}
+		}
+		if s.sharing == willShare {
+			if err := s.join(); err != nil {
 				return false, err
 			}
 		}
@@ -182,20 +200,31 @@ func (s *Stmt) start(args []Value) (bool, error) {
 	if s.handle() == nil {
 		return false, ErrInterrupted
 	}
+	if c.shared && s.admitShared() != nil {
+		return false, c.fault
+	}
 	packed := pack(c.args[:0], args)
 	if cap(packed) <= maxKeptArgs {
 		c.args = packed
 	}
-	c.guard.refusal, c.c.counting = "", cBool(s.verb == Change)
+	c.guard.refusal, c.guard.lostCounter, c.c.terms = "", s.lost.Refusal, s.terms()
 	c.c.watched, c.c.rechecks = cBool(s.watched != schema.Unwatched || s.rechecks), cBool(s.rechecks)
 	if s.rechecks {
-		c.watchlist.written = writtenRows{spared: s.spared()}
+		c.watchlist.written = s.nothingWritten()
 	}
-	rc := C.fl_start(c.c, s.s, (*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
-	if s.recompiled != c.c.recompiled {
-		s.recompiled, s.Memo = c.c.recompiled, nil
-	}
+	rc := C.fl_start(address(c.c), address(s.s), (*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
+	s.noteRecompiling()
 	return s.stepped(rc)
+}
+
+func (s *Stmt) noteRecompiling() {
+	if count := s.conn.c.recompiled; count != s.recompiled {
+		s.recompiled, s.Memo = count, nil
+	}
+}
+
+func address[P *C.fl_conn | *C.sqlite3_stmt](p P) C.uintptr_t {
+	return C.uintptr_t(uintptr(unsafe.Pointer(p)))
 }
 
 // pack lays arguments out for bind in bridge.c.
@@ -221,7 +250,7 @@ func (s *Stmt) Next() (bool, error) {
 		return false, ErrInterrupted
 	}
 	s.advances++
-	return s.stepped(C.fl_step(s.conn.c, s.s))
+	return s.stepped(C.fl_step(address(s.conn.c), address(s.s)))
 }
 
 // Rows returns how many rows Next has moved past since Start.
@@ -243,6 +272,8 @@ func (s *Stmt) stepped(rc C.int) (bool, error) {
 func (s *Stmt) outcome(rc C.int) (bool, error) {
 	s.running = rc == C.SQLITE_ROW
 	switch {
+	case s.conn.shared && s.conn.checkShared(rc) != nil && !s.running:
+		return false, s.conn.error(rc)
 	case !s.running && rc != C.SQLITE_DONE:
 		return false, s.conn.error(rc)
 	case s.conn.c.rolled_back != 0 && !s.rollsBack:
@@ -300,7 +331,9 @@ func (s *Stmt) Exec() error {
 // its whole transaction with it.
 func (s *Stmt) Release() {
 	defer s.countChanges()
+	s.leave()
 	s.abort()
+	s.lost, s.inUse = LostCounters{}, false
 	if !s.cached {
 		C.fl_finalize(s.conn.c, s.handle())
 	}

@@ -210,6 +210,34 @@ func TestAnOlderCheckPassesNoRowThatBreaksIt(t *testing.T) {
 	}
 }
 
+func TestAnOlderCheckFollowsARowToItsNewKey(t *testing.T) {
+	const check = "CHECK (doc IS NULL OR json_array(doc) ->> '$[0].cents' NOT NULL)"
+	const afterInsert, afterUpdate = "CREATE TRIGGER g AFTER INSERT ON t BEGIN ", "CREATE TRIGGER g AFTER UPDATE OF n ON t BEGIN "
+	const insert, move = "INSERT INTO t (k, doc) VALUES (1, ?)", "UPDATE t SET k = k + 1000 WHERE k = new.k; "
+	for _, options := range []string{"", "WITHOUT ROWID"} {
+		for _, sql := range []string{
+			afterInsert + move + "END;" + insert,
+			afterInsert + move + "UPDATE t SET [K] = -5 WHERE k = 1001; END;" + insert,
+			afterInsert + "UPDATE t SET n = 1 WHERE k = 1; END; CREATE TRIGGER h AFTER UPDATE OF n ON t BEGIN " + move + "END;" + insert,
+			afterUpdate + move + "END;" + insert + ", (1, NULL) ON CONFLICT DO UPDATE SET n = 1",
+			insert + ", (1, NULL) ON CONFLICT DO UPDATE SET k = 7",
+			afterInsert + "UPDATE parent SET id = 9 WHERE id = 1; END;" + insert,
+		} {
+			for doc, broken := range map[string]bool{"NULL": false, `json('{"cents":5}')`: true} {
+				c := open(t, new(memFile), "CREATE TABLE parent (id PRIMARY KEY)", "INSERT INTO parent VALUES (1), (7), (1001), (-5)")
+				err := c.runAll("CREATE TABLE t (k INTEGER PRIMARY KEY REFERENCES parent ON UPDATE CASCADE, n, doc " + check + ") " + options)
+				if err != nil {
+					t.Fatal(err)
+				}
+				got := ask(c, "PRAGMA foreign_keys = ON;"+strings.Replace(sql, "?", doc, 1))
+				if refused := c.Fault() != nil && strings.Contains(c.Fault().Error(), "CHECK constraint"); refused != broken || !broken && got != "" {
+					t.Errorf("%s %s with %s: %s, %v", options, sql, doc, got, c.Fault())
+				}
+			}
+		}
+	}
+}
+
 func TestARowThatBreaksAnOlderCheckStopsNoOtherWrite(t *testing.T) {
 	const check = "CHECK (doc IS NULL OR json_array(doc) ->> '$[0].cents' NOT NULL)"
 	const many = "WITH s (i) AS (VALUES (-20000) UNION ALL SELECT i + 1 FROM s WHERE i < 20000) "
@@ -223,6 +251,10 @@ func TestARowThatBreaksAnOlderCheckStopsNoOtherWrite(t *testing.T) {
 		}
 		expect(t, c, "UPDATE t SET n = 1; UPDATE t SET k = 30000 WHERE k = 0; INSERT INTO t (k) VALUES (30000), (30001) ON CONFLICT DO UPDATE SET n = 2", "")
 		expect(t, c, "SELECT n FROM t WHERE doc NOT NULL", "2")
+		expect(t, c, "INSERT INTO t (k) VALUES (30002), (30000) ON CONFLICT DO UPDATE SET n = 3", "")
+		if options == "" {
+			expect(t, c, "INSERT INTO t (k) VALUES (30003), (30000) ON CONFLICT DO UPDATE SET k = 40000", "")
+		}
 	}
 }
 

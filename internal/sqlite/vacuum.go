@@ -21,6 +21,9 @@ func (c *Conn) vacuum(start func() (bool, error)) (more bool, err error) {
 	if err = c.writeThrough(true); err == nil {
 		more, err = start()
 	}
+	if err == nil && c.observation != nil && c.c.wrote != 0 {
+		c.observation.observer.Vacuumed()
+	}
 	c.fault = cmp.Or(c.fault, c.writeThrough(false))
 	if c.fault == nil {
 		c.fault = cmp.Or(resume(), resumeSpilling(c))

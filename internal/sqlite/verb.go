@@ -27,6 +27,12 @@ const (
 // MayChange reports whether such a statement may change rows or the schema.
 func (v Verb) MayChange() bool { return v == Change || v == with || v == define }
 
+// IsBegin reports whether it is any BEGIN.
+func (v Verb) IsBegin() bool { return v == Begin || v == BeginWrite || v == BeginReadOnly }
+
+// IsEnd reports whether it is a COMMIT or a ROLLBACK of the whole transaction.
+func (v Verb) IsEnd() bool { return v == Commit || v == Rollback }
+
 // VerbOf classifies the first statement in sql.
 func VerbOf(sql []byte) Verb {
 	verb, _ := classify(sql)

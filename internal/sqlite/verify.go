@@ -15,7 +15,7 @@ import (
 func Verify(source Source, o Options, limit time.Duration) error {
 	// Half as much again, so that what was just within its budget elsewhere passes here.
 	b := budgetFor(o.MemoryLimit, limit)
-	b.bytes, b.stack = b.bytes*3/2, b.stack*3/2
+	b.bytes, b.stack, b.countsWork = b.bytes*3/2, b.stack*3/2, o.CountsWork
 	if err := loadSchema(source, b); err != nil {
 		return err
 	}

@@ -22,8 +22,14 @@ func (n *node) probedAfter(t *testing.T) (idle []time.Duration) {
 		inet, ok := a.(*unix.SockaddrInet4)
 		return ok && inet.Port == n.listener.Addr().(*net.TCPAddr).Port
 	}
+	seen := map[string]bool{} // a socket may have two descriptors
 	for _, entry := range open {
 		fd, _ := strconv.Atoi(entry.Name())
+		socket, _ := os.Readlink("/proc/self/fd/" + entry.Name())
+		if seen[socket] {
+			continue
+		}
+		seen[socket] = true
 		near, _ := unix.Getsockname(fd)
 		if far, err := unix.Getpeername(fd); err == nil && (isOurs(near) || isOurs(far)) {
 			on, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE)

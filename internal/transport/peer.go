@@ -84,6 +84,17 @@ func (p *peer) add(ch Channel, owner uint64, parts [][]byte, size int) bool {
 	return true
 }
 
+// leavesToLink reports whether more is queued than Flush should write.
+func (p *peer) leavesToLink() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	queued := p.bulk.bytes
+	for _, bytes := range p.unsent {
+		queued += bytes
+	}
+	return queued > p.t.limits.flushed
+}
+
 // anyUnsent and dropUnsent need p.mu.
 func (p *peer) anyUnsent() bool { return p.unsent != [channelCount]int{} || p.bulk.bytes > 0 }
 
@@ -113,6 +124,7 @@ func (p *peer) run() {
 	for {
 		s, err := p.connect(backoff)
 		if p.t.noteDial(p.name, err); err == nil {
+			p.t.linked(p.name)
 			opened := time.Now()
 			err = s.run()
 			if complaint = ""; time.Since(opened) > maxBackoff {

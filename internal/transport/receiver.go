@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
+	"github.com/flotilla-db/flotilla/internal/transport/template"
 )
 
 var errLeft = errors.New("the peer shut down")
@@ -130,6 +131,7 @@ func (t *Transport) welcome(conn *sniffed) (*receiver, error) {
 		return nil, err
 	}
 	ours := t.hello(theirs.From)
+	ours.Card.Templates = theirs.Card.Templates
 	if err := t.meet(theirs); err != nil {
 		ours.Refusal = err.Error()
 		return nil, errors.Join(err, writeHello(conn, ours))
@@ -207,6 +209,7 @@ type receiver struct {
 	frames     frameReader
 	assemblers [channelCount]assembler
 	bulk       joiner
+	calls      template.Decoder
 }
 
 type linkState uint8
@@ -231,6 +234,7 @@ func (r *receiver) run() {
 		<-previous.done
 	}
 
+	t.linked(r.from)
 	err := r.receive()
 	r.socket.Close()
 	r.bulk.clear()
@@ -289,6 +293,14 @@ func (r *receiver) read() linkState {
 func (r *receiver) deliver(f frame) linkState {
 	if err := r.t.meet(r.theirs); err != nil {
 		return r.end(err)
+	}
+	if f.flags&flagTemplates != 0 {
+		whole := takeScratch()
+		defer whole.free()
+		var err error
+		if whole.b, err = f.restore(&r.calls, whole.b); err != nil {
+			return r.end(errMalformed)
+		}
 	}
 	for ch, slice := range f.slices {
 		handler := r.t.handlers[ch].Load()

@@ -16,6 +16,8 @@ type Card struct {
 	Version uint64 `json:"version"`
 	Mine    Entry  `json:"mine"`
 	Yours   Entry  `json:"yours"` // zero if the other's name is not known, or not listed
+	// Templates needs format.Fourth. With it a dialler offers frames that have flagTemplates, and an answer accepts them.
+	Templates bool `json:"templates,omitempty"`
 }
 
 // An Entry tells apart the nodes that have had one name.

@@ -42,31 +42,31 @@ func (c *secureConn) Close() error { return c.records.Close() }
 // A gatherer collects what is written between hold and release.
 type gatherer struct {
 	net.Conn
-	mu      sync.Mutex // crypto/tls also writes from Read, to update keys or send an alert
-	holding bool
-	held    []byte
+	mu   sync.Mutex // crypto/tls also writes from Read, to update keys or send an alert
+	held *scratch   // nil outside those
 }
 
 func (g *gatherer) hold() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.holding = true
+	g.held = takeScratch()
 }
 
 func (g *gatherer) Write(p []byte) (int, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.holding {
+	if g.held == nil {
 		return g.Conn.Write(p)
 	}
-	g.held = append(g.held, p...)
+	g.held.b = append(g.held.b, p...)
 	return len(p), nil
 }
 
 func (g *gatherer) release() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	_, err := g.Conn.Write(g.held)
-	g.holding, g.held = false, g.held[:0]
+	_, err := g.Conn.Write(g.held.b)
+	g.held.free()
+	g.held = nil
 	return err
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/transport/template"
 )
 
 // A sender writes a peer's queue to one link, until the link breaks or is no longer needed.
@@ -27,8 +29,8 @@ type sender struct {
 	writing sync.Mutex
 	taken   [channelCount][]byte // swapped with the peer's queue
 	written [channelCount]int    // how much of taken has been put into frames
-	buf     []byte
 	probed  time.Time
+	calls   template.Encoder
 
 	probing atomic.Bool // a probe is unanswered, and the read deadline is set
 	ended   chan error  // why watch returned
@@ -41,6 +43,7 @@ func newSender(p *peer, conn net.Conn, out *outboundConn, ours, theirs hello) *s
 
 // run returns nil if the link was closed in good order, with nothing lost.
 func (s *sender) run() error {
+	defer closeFirstAtDeath(s.outboundConn.Conn)()
 	defer s.conn.Close()
 	defer context.AfterFunc(s.t.stopped, func() { s.conn.Close() })()
 	s.t.others.Go(s.watch)
@@ -73,7 +76,10 @@ func (s *sender) run() error {
 	}
 }
 
-func (s *sender) outdated() bool { return s.t.cardFor(s.name).Yours != s.ours.Card.Yours }
+func (s *sender) outdated() bool {
+	card := s.t.cardFor(s.name)
+	return card.Yours != s.ours.Card.Yours || card.Templates != s.ours.Card.Templates
+}
 
 // await returns when there may be work, with the flag of the last frame if the link is to end.
 func (s *sender) await(idle <-chan time.Time) (last uint32, err error) {
@@ -156,10 +162,17 @@ func (s *sender) write(f frame) error {
 		s.probed = now
 		s.conn.SetReadDeadline(now.Add(s.t.limits.silence))
 	}
-	s.buf = f.encode(s.buf)
-	_, err := s.conn.Write(s.buf)
+	if s.theirs.Card.Templates {
+		short := takeScratch()
+		defer short.free()
+		short.b = f.shorten(&s.calls, short.b)
+	}
+	encoded := takeScratch()
+	defer encoded.free()
+	encoded.b = f.encode(encoded.b)
+	_, err := s.conn.Write(encoded.b)
 	s.t.metrics.frames.Inc()
-	s.t.metrics.sent.Add(float64(len(s.buf)))
+	s.t.metrics.sent.Add(float64(len(encoded.b)))
 	return err
 }
 

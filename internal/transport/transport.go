@@ -15,6 +15,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
@@ -61,6 +63,9 @@ type limits struct {
 	// inbound bounds the links that others dial. Beyond it they are refused.
 	inbound int
 
+	// flushed bounds the bytes for one link that Flush writes itself. More are left to the link's goroutine.
+	flushed int
+
 	handshake time.Duration // for a connection to be made and greeted
 	probe     time.Duration // between requests for an acknowledgement, on a link in use
 	silence   time.Duration // without that acknowledgement, before the link counts as broken
@@ -69,11 +74,20 @@ type limits struct {
 	linger    time.Duration // for Close to deliver what is queued
 }
 
+// flushLimit is what takes about as long to write as a goroutine does to wake, if that has a CPU of its own.
+func flushLimit() int {
+	if machine.ManyCPUs() {
+		return 8 << 10
+	}
+	return math.MaxInt
+}
+
 var defaultLimits = limits{
 	queued:     MaxMessage + 15<<20,
 	links:      1024,
 	handshakes: 256,
 	inbound:    1024,
+	flushed:    flushLimit(),
 	handshake:  2 * time.Second,
 	probe:      time.Second,
 	silence:    3 * time.Second,
@@ -99,6 +113,7 @@ type Transport struct {
 	roster   atomic.Pointer[Roster]
 	handlers [channelCount]atomic.Pointer[func(from string, msg []byte)]
 	onVacant atomic.Pointer[func(node string)]
+	onLink   atomic.Pointer[func(node string)]
 
 	leaving context.Context // cancelled when Close begins: deliver what is queued, then hang up
 	leave   context.CancelFunc
@@ -262,7 +277,7 @@ func (t *Transport) Flush() {
 	t.mu.Unlock()
 	for _, p := range dirty {
 		p.dirty.Store(false)
-		if s := p.link.Load(); s == nil || !s.writeNow() {
+		if s := p.link.Load(); s == nil || p.leavesToLink() || !s.writeNow() {
 			signal(p.flushed)
 		}
 	}

@@ -10,6 +10,16 @@ import (
 // OnVacant sets who is told of each dial that finds no process at a node's address. f must not block.
 func (t *Transport) OnVacant(f func(node string)) { t.onVacant.Store(&f) }
 
+// OnLink sets who is told of each link that is made to a node or from it, after the break of the one before.
+// f must not block.
+func (t *Transport) OnLink(f func(node string)) { t.onLink.Store(&f) }
+
+func (t *Transport) linked(node string) {
+	if f := t.onLink.Load(); f != nil {
+		(*f)(node)
+	}
+}
+
 // noteDial takes the outcome of a dial and its greeting. A proxy with nobody behind it takes the
 // connection, and closes it.
 func (t *Transport) noteDial(node string, err error) {

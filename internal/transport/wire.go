@@ -41,10 +41,11 @@ const (
 )
 
 const (
-	flagProbe   = 1 << iota // acknowledge this frame
-	flagIdle                // the last frame: nothing is lost, and the sender stays up
-	flagLeaving             // the last frame: the sender is shutting down
-	knownFlags  = flagProbe | flagIdle | flagLeaving
+	flagProbe     = 1 << iota // acknowledge this frame
+	flagIdle                  // the last frame: nothing is lost, and the sender stays up
+	flagLeaving               // the last frame: the sender is shutting down
+	flagTemplates             // see templated.go
+	knownFlags    = flagProbe | flagIdle | flagLeaving | flagTemplates
 )
 
 var (
@@ -124,8 +125,8 @@ func (f *frame) encode(buf []byte) []byte {
 // A frameReader takes frames from a stream, usually with one read each.
 type frameReader struct {
 	from   io.Reader
-	buf    []byte // grows to hold the largest frame so far
-	unread []byte // within buf
+	buf    *scratch // nil while the stream has nothing, and none of a frame has come
+	unread []byte   // within buf
 }
 
 // next returns a frame that is valid until the next call.
@@ -163,12 +164,19 @@ func (r *frameReader) fill(need int) error {
 	if len(r.unread) >= need {
 		return nil
 	}
-	if len(r.buf) < need {
-		r.buf = make([]byte, max(2*need, 4<<10))
+	if r.buf == nil {
+		r.buf = takeScratch()
 	}
-	have := copy(r.buf, r.unread)
-	n, err := io.ReadAtLeast(r.from, r.buf[have:], need-have)
-	r.unread = r.buf[:have+n]
+	if cap(r.buf.b) < need {
+		r.buf.b = make([]byte, max(2*need, 4<<10))
+	}
+	buf := r.buf.b[:cap(r.buf.b)]
+	have := copy(buf, r.unread)
+	n, err := io.ReadAtLeast(r.from, buf[have:], need-have)
+	if r.unread = buf[:have+n]; len(r.unread) == 0 {
+		r.buf.free()
+		r.buf, r.unread = nil, nil
+	}
 	return err
 }
 

@@ -6,29 +6,17 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Open**, and so among the [known issues](../../README.md#known-issues)
 
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
-- [A clone of an idle cluster can end the original's tokens in a recovery](clone-of-an-idle-cluster-ends-its-tokens.md)
-- [A former archive that the nodes cannot write to misses later revocations](closed-former-bucket-warns-on-every-revocation.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
-- [A crash loses the last seconds of usage](crash-loses-usage.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
-- [An archive that is deleted from a directory passes for an unmounted one](deleted-directory-archive-is-never-forgotten.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
-- [A dump renumbers rows under an index that the application itself has fed](dump-renumbers-rows-that-an-application-refers-to.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
-- [On disks below their reserve, a kill or heavy writes leave gaps in the backup](full-disks-and-a-kill-leave-a-gap.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
-- [Go repeats a write if a proxy wrongly says that it was not processed](go-repeats-what-a-proxy-calls-unprocessed.md)
-- [A busy database's history lists, for a moment, a gap that is none](history-lists-a-gap-that-is-none.md)
-- [A key's result shows any writer rows that have since been deleted](keys-result-shows-deleted-rows.md)
 - [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
-- [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
+- [A migration runs although the application has run its SQL by itself](later-file-repeats-what-an-application-ran.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
-- [Disks that hover at their reserve can leave one node with most leaders, refusing most calls](nearly-full-disks-pile-leaders-on-one-node.md)
-- [If a folder's first file is new to an import, a file can run after a later, renumbered one](new-first-file-lets-an-earlier-one-run-late.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
-- [Stock SQLite finds rows missing from an older index on `jsonb_extract()` in a replica's file](older-index-on-edited-json-differs-for-stock-sqlite.md)
 - [Among three, a restart within 10 s of another machine's death waits for an operator](one-dead-machine-of-three-stops-a-restart.md)
 - [A panic in a node's scheduler or router ends it](panic-in-the-router-ends-the-node.md)
 - [Some of SQLite is refused](promise2-parts-of-sqlite-are-refused.md)
@@ -36,24 +24,37 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After the loss of all nodes, a recovery lacks the last seconds](recovery-lacks-the-last-seconds.md)
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A removed machine keeps the secret](removed-machine-keeps-the-secret.md)
-- [A migration that was both renumbered and edited runs again on an import](renamed-and-edited-file-runs-again.md)
 - [A report beside a staged write can get `NOT_APPLIED` just after many other writes](report-after-many-writes-is-ended.md)
 - [A rescue from a replica that lagged loses writes, and revives a deleted database](rescue-revives-a-deleted-database.md)
-- [A restore's dry run counts batches, not transactions](restore-dry-run-understates-the-loss.md)
-- [A revocation that no remaining copy has is undone](revocation-that-no-copy-has-is-undone.md)
+- [A restored keeper that hears from nobody who knew can vouch for a second restored disk](restored-keeper-that-was-not-told.md)
+- [A mistaken confirmation can undo a revocation](revocation-that-no-copy-has-is-undone.md)
 - [A large, scattered write is refused for a row that already breaks an older `CHECK`](scattered-write-meets-a-row-that-breaks-its-check.md)
-- [After `executeMultiple()` has used foreign keys off and left them so, a later call can cascade](script-leaves-foreign-keys-off-for-no-later-call.md)
-- [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
+- [The serverless client's `migrate()` cascades from a row that it only deletes or rekeys](serverless-migrate-cascades-from-a-deleted-row.md)
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
-- [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
 - [A stop leaves calls unanswered that take over 15 s](stop-cuts-calls-after-15-s.md)
-- [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
 
 **Fixed since 0.1.0**
 
+- [After a reboot of all machines, the backup could get a gap](gap-after-a-reboot-of-all-machines.md)
+- [Two visits at once left a database alone, and it got no further migration](second-visit-leaves-a-database-alone.md)
+- [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
+- [A statement was freed as it started, and could end the node](statement-is-evicted-as-it-starts.md)
+- [Disks that hover at their reserve can leave one node with most leaders, refusing most calls](nearly-full-disks-pile-leaders-on-one-node.md)
+- [A node whose sync of the audit file failed ran on](failed-sync-of-the-audit-file-is-ignored.md)
+- [A lone restored node shows a revoked token its status](lone-node-shows-a-revoked-token-its-status.md)
+- [The last node to stop exits 0 with an old file, if its peers were confirmed behind a rejecting firewall](stop-behind-a-rejecting-firewall-exits-0.md)
+- [Two restored disks and one dead machine among five lose acknowledged writes](two-restored-disks-of-five-lose-writes.md)
+- [A restored keeper that has passed its start can vouch for a second restored disk](keeper-restored-just-before-forgets.md)
+- [A quiet database keeps a leader whose disk is full](full-leader-sleeps-beside-slow-disks.md)
+- [A large, sound file fails its import while others share the node](import-runs-out-of-time.md)
+- [Behind a stalled reader, acts go on without their audit lines](audit-lines-are-dropped-while-acts-go-on.md)
+- [A key's result showed any writer rows that had since been deleted](keys-result-shows-deleted-rows.md)
+- [An older index on `jsonb_extract()` went on getting entries that stock SQLite does not find](older-index-on-edited-json-differs-for-stock-sqlite.md)
+- [A row that got another key escaped its older `CHECK`](rekeyed-row-escapes-its-check.md)
+- [`PRAGMA secure_delete = ON` and `PRAGMA key` succeeded, and did nothing](pragmas-that-promise-what-they-do-not-do.md)
 - [One connection too many had a full node close all its busy ones](a-full-node-closes-all-busy-connections.md)
 - [Another stream's rollback of a change of schema ended `defer_foreign_keys`](another-streams-rollback-ends-a-deferral.md)
 - [The audit log lost lines, and left out what was done](audit-line-omits-what-was-done.md)
@@ -67,6 +68,10 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A folder that was carried to another cluster was read under today's rules](carried-migrations-leave-new-databases-empty.md)
 - [`salvage --choose` took a file that had been damaged on its way](choice-takes-a-file-damaged-on-its-way.md)
 - [A clone could erase from its original's archive, lock it, and revive its tokens](clone-changes-its-originals-archive.md)
+- [A clone of an idle cluster could erase, rewrite and end the tokens in its original's backup](clone-of-an-idle-cluster-ends-its-tokens.md)
+- [A former archive that the nodes could not write to missed later revocations](closed-former-bucket-warns-on-every-revocation.md)
+- [An archive that was deleted from a directory passed for an unmounted one](deleted-directory-archive-is-never-forgotten.md)
+- [On MinIO, an erasure left the parts of an interrupted upload](erasure-on-minio-leaves-an-upload.md)
 - [A column's name that is not UTF-8 was shown with U+FFFD](column-name-that-is-not-utf8-is-changed.md)
 - [COMMIT went on without a call that the node could not read](commit-after-a-failed-call-commits-half.md)
 - [COMMIT and ROLLBACK answered for another transaction](commit-answers-for-the-transaction-before.md)
@@ -91,6 +96,12 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Deno's own repeat applied a write twice](deno-write-is-doubled-behind-haproxy.md)
 - [A drill blamed the backup for what a tenant's own SQL had done](drill-fails-a-faithful-copy.md)
 - [A restore's dry run said "no writes" if they came before an undelete](dry-run-misses-writes-before-an-undelete.md)
+- [A dump renumbers rows under an index that the application itself has fed](dump-renumbers-rows-that-an-application-refers-to.md)
+- [If a folder's first file is new to an import, a file can run after a later, renumbered one](new-first-file-lets-an-earlier-one-run-late.md)
+- [A migration that was both renumbered and edited runs again on an import](renamed-and-edited-file-runs-again.md)
+- [`migrate` left out a file such as `U2__code.sql`, and exited 0](folder-file-is-skipped-in-silence.md)
+- [A dump that was not UTF-8 was imported unreadable, or garbled by our own advice](dump-in-another-encoding-is-garbled.md)
+- [A creation whose migration failed answered like a sound one](creation-with-a-failed-migration-answers-201.md)
 - [After a dump's import, a search found other rows](dump-renumbers-rows-under-a-search-index.md)
 - [A database from another cluster got a migration after a later one](earlier-file-runs-after-a-later-one.md)
 - [An empty flag made a purge or an undo take everything](empty-flag-widens-a-change.md)
@@ -256,6 +267,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Behind `deploy/haproxy.cfg`, a WebSocket to a silent machine hung for ten minutes](socket-hangs-ten-minutes-behind-haproxy.md)
 - [With two sound replicas running, only a rescue ended an outage](sound-majority-needs-accept-data-loss.md)
 - [Damage that only the spare connection met was reported to the client](spare-connection-reports-damage-to-the-client.md)
+- [The log's spare files kept a full disk from taking any write](spare-log-files-keep-a-full-disk-from-writes.md)
 - [A split of the directory lost usage after a clock had been ahead](split-after-a-fast-clock-loses-usage.md)
 - [Each restart during an outage gave the spool another eighth of the disk](spool-grows-with-each-restart.md)
 - [A failed sync in the backup's spool did not reach the node](spool-hides-a-failed-sync.md)
@@ -300,6 +312,20 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The loss of a zone during a move stopped the databases that were moving](zone-loss-during-a-move-stops-databases.md)
 - [A move waited for all its newcomers beside a voter whose disk hung](swap-waits-beside-a-hung-voter.md)
 - [A move or a rebuild waited for ever for a node whose disk hung or had filled](move-waits-for-a-hung-or-full-node.md)
+- [A crash loses the last seconds of usage, and reports say so](crash-loses-usage.md)
+- [A busy database's history listed, for a moment, a gap that was none](history-lists-a-gap-that-is-none.md)
+- [A restore's dry run understated what it would take back](restore-dry-run-understates-the-loss.md)
+- [After a recovery, usage was zero and passed for complete](recovery-reports-zero-usage-as-complete.md)
+- [Go repeated a write if a proxy wrongly said that it was not processed](go-repeats-what-a-proxy-calls-unprocessed.md)
+- [After `executeMultiple()` had left foreign keys off, a later call could cascade](script-leaves-foreign-keys-off-for-no-later-call.md)
+- [`last_insert_rowid()` was 0 just after an insert, and that 0 was stored](last-insert-rowid-stores-zero.md)
+- [The serverless client's `compat` API swapped named arguments, and its `migrate()` emptied children](compat-api-swaps-arguments-and-empties-children.md)
+- [On disks below their reserve, a kill or heavy writes left gaps in the backup](full-disks-and-a-kill-leave-a-gap.md)
+- [Quick moves during an outage, and a leader's death, left a gap](quick-moves-during-an-outage-leave-a-gap.md)
+- [The end of a listed history was refused while a leader took over](listed-state-is-refused-during-a-takeover.md)
+- [On full disks, a replica that found no leader gave up what the backup lacked](full-disks-without-a-leader-leave-a-gap.md)
+- [An undelete that was refused at first left its database alone](failed-undelete-forgets-a-past.md)
+- [A creation could end after a deletion had found its name free](creation-ends-after-its-name-was-found-free.md)
 
 **Fixed in 0.1.0**
 
@@ -349,6 +375,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The log of a node that waits for a witness grows past its limit if an entry in it has rotted](waiting-node-outgrows-a-rotted-log.md)
 - [A transaction whose repeated COMMIT was told NOT_APPLIED can appear after a rescue](wrong15-repeated-commit-and-rescue.md)
 - ["Healthy" beside a failed migration or a cell in one zone, and a silent cell counted as nothing](healthy-beside-trouble.md)
+- [A cluster that had just said it was ready stopped when one node paused](new-cluster-depends-on-one-keeper.md)
 - [One start in forty touched 1.5 GB](a-start-touches-its-whole-heap.md)
 - [A node died or stalled with the reader of its log](node-depends-on-its-logs-reader.md)
 - [Tokens travelled unencrypted by default](tokens-travel-in-the-clear.md)
@@ -554,6 +581,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The databases' open files ignored the process's limit](open-files-ignore-the-limit.md)
 - [A very large open transaction keeps other databases' large writes out](open-transaction-keeps-large-writes-out.md)
 - [Many open transactions could kill a node](open-transactions-keep-memory.md)
+- [An overloaded node fell silent after a collection, and lost all its leaders](overtakers-follow-a-collection.md)
 - [On a slow node, every read overtakes](overtakers-swamp-a-slow-node.md)
 - [A panic in a turn's commit ended the process](panic-in-a-commit-ends-the-node.md)
 - [A parked transaction keeps other databases' large reads out](parked-transaction-keeps-reads-out.md)
@@ -657,3 +685,4 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A witness that had lost its log vouched for an old disk](witness-without-its-log-vouched.md)
 - [A write was proposed on the room of a follower that could not catch up](write-proposed-on-useless-room.md)
 - [On XFS, a copy on its way in took space that was promised to others](xfs-takes-promised-space.md)
+- [A node passed for drained while a replica was on its way to it](drained-node-receives-a-replica.md)

@@ -1,16 +1,16 @@
-# A clone of an idle cluster can end the original's tokens in a recovery
+# A clone of an idle cluster could erase, rewrite and end the tokens in its original's backup
 
-Status: open
+Status: fixed
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The tester of the operator's tools, and for the erasure and the rows a later review.
 
-**How it showed.** A clone that had its original's bucket revoked a token. A recovery of the original then refused that token too. Suspensions and deletions count alike.
+**How it showed.** A clone that had its original's bucket revoked a token, erased a database and changed a row. A recovery of the original then refused that token, lacked that database, had that row, and exited 0.
 
-**Cause.** Until the original saves something that the clone lacks, the clone passes for it. One that has noticed a conflict passes for a rollback until the original saves again.
+**Cause.** Until the original saved something that the clone lacked, the clone passed for it.
 
-**Fix.** None is possible. Take a cluster that was lost and started again from its snapshots, and a clone of one that has been idle or down since. Their disks, their requests and the bucket are the same, byte for byte.
-The revocations of the first must count, so those of the second do. Letting an idle original overrule them would let an idle clone overrule real ones, and revive a leaked token.
+**Fix.** [An archive has one live writer](../decisions/one-live-writer.md). We had held that no fix was possible, since a clone has the same disks and bucket as a cluster that is started from its snapshots.
+That is so only while the original does nothing, and it now beats. The beat also shows a recovery that a clone's later archive ran beside the original, so the revocations there do not count.
 
-**Test.** `TestACloneOfAnIdleClusterEndsNoneOfItsTokens` in `test/backup`, expected to fail.
+**Tests.** `TestACloneOfAnIdleClusterChangesNothingInItsArchive` and `TestAClusterThatACloneHasReplacedStopsSaving` in `test/backup`. The earlier test had one node play both parts in turn, so its original was never alive beside the clone.
 
-**Cost.** None.
+**Cost.** 360 requests an hour, and 35 s without saving after a reboot of all machines.

@@ -1,6 +1,6 @@
 # A crash loses the last seconds of usage
 
-Status: open
+Status: fixed as far as reports go, which say what they lack. The loss is [a stated limit](../../docs/tenants.md#usage).
 
 **Found by.** It was a known issue.
 
@@ -15,4 +15,7 @@ With clients at the other nodes, that case was then exact for 25,979 rows in eig
 
 **What is left.** A read leaves nothing on any disk, so no node can know of it after a power loss, unless each read waits for a sync. Writes could be exact if each entry carried its rows and every replica summed them, which takes new formats for entries and checkpoints.
 
-**Test.** `tenants.TestUsageSaysSoTooIfTheDiskIsLost`.
+**Why it stays.** Counts are kept off the path of a write. A node marks each day on its disk before that day's first call, and takes the mark away only once the counts are safe. So whatever ends it, its next start finds the mark.
+If the disk is lost too, its mates mark the day when they see the new disk or the removal. Until then every report names the node as silent.
+
+**Tests.** `tenants.TestUsageSaysSoTooIfTheDiskIsLost`, and those beside it.

@@ -1,19 +1,16 @@
-# An archive that is deleted from a directory passes for an unmounted one
+# An archive that was deleted from a directory passed for an unmounted one
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of the operator's tools.
 
 **How it showed.** With `file://`, after `rm -r` of a former archive, every revocation warned for 30 days that a recovery from it would undo that.
 After `rm -r` of the current one, `backup start` at the same URL was refused, even with `--discard-unsaved`.
 
-**Cause.** A directory that is missing may be on a volume that is not mounted.
+**Cause.** A directory that is missing may be on a volume that is not mounted, and a former archive was still to be written to.
 
-**Fix.** `backup start --discard-unsaved` now begins a new archive. The refusal and the warning say what ends them: an empty directory in the archive's place.
+**Fix.** An archive [is marked when another replaces it](closed-former-bucket-warns-on-every-revocation.md), and is then not looked at again. For one that is missing before that, `--discard-unsaved` is the operator's word that it was deleted.
 
-**Why the warning stays.** A later archive beside the missing one does not show that it was deleted. The nodes see just the same if the volume was unmounted or swapped, and the later one begun meanwhile.
-A recovery from that volume would accept the revoked token, so there the warning is true.
-
-**Test.** `TestAnArchiveThatWasDeletedFromADirectoryCanBeLeft` in `test/backup`, whose check for the warning is expected to fail.
+**Test.** `TestAnArchiveThatWasDeletedFromADirectoryCanBeLeft` in `test/backup`.
 
 **Cost.** None.

@@ -13,4 +13,4 @@ Status: fixed
 **Test.** `TestADryRunCountsTheWritesBeforeAnUndelete` in `test/backup`, and `restore.TestADryRunDoesNotTakeARescuedLifeForFullySaved`.
 
 **Cost.** Such a dry run lists the name's lives once more. It also counts writes that an undelete to an earlier state has dropped already.
-Across a rescue it never says "no writes", and the unsaved ones count as one batch: [the count can be too low](restore-dry-run-understates-the-loss.md).
+Across a rescue it never says "no writes", and the unsaved ones counted as one batch, until [a later fix](restore-dry-run-understates-the-loss.md).

@@ -1,6 +1,6 @@
 # A dump renumbers rows under an index that the application itself has fed
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of [a fix](dump-renumbers-rows-under-a-search-index.md), which covers indexes that a trigger feeds.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A plain `.dump` leaves those rowids out.
 
-**Why nothing mends it.** The dump is byte for byte that of a database whose index has numbers of its own, or another table's, and which imports rightly. Only the application knows which it is.
+**Fix.** The dump is byte for byte that of a database whose index has numbers of its own. Only the user knows which it is, so [both are refused](../decisions/dumps.md#rowids) without `--accept-new-rowids`.
 
-**Test.** `dump.TestAnIndexThatItsApplicationFedIsRefusedIfItsRowsAreRenumbered`, expected to fail.
+**Test.** `dump.TestNewRowIDsBesideAFilledVirtualTableMustBeAccepted`, `cli.TestADumpWhoseIndexMayHaveLostRowidsNeedsAFlag`.

@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** If a trigger on such a table reads its row's rowid and mentions a virtual table, that must have just the table's rowids, or none. Otherwise the import and the pipe refuse, and name `--preserve-rowids`.
 The first fix knew only `new.rowid`. Its tester added `old.rowid`, `SELECT rowid` and `last_insert_rowid()`, and then found that a `SELECT` of another table's rowid must not count.
 
-**Test.** `dump.TestAnIndexThatATriggerFeedsIsRefusedIfItsRowsMayBeRenumbered`.
+**Since replaced** by [a rule that reads no triggers](dump-renumbers-rows-that-an-application-refers-to.md).
 
-**Cost.** An index of only some rows is refused even if no rowid has changed, since the dump does not say. Nothing in a dump shows [where an application itself has stored rowids](dump-renumbers-rows-that-an-application-refers-to.md).
+**Test.** `dump.TestNewRowIDsBesideAFilledVirtualTableMustBeAccepted`.

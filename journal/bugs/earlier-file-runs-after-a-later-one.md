@@ -14,7 +14,7 @@ Withdrawn ones do not count. Neither do unknown ones that it had before the file
 **Failed attempt.** At first every unknown name since the cluster's first migration counted. The tester of the fix showed that one with a high number, once withdrawn or renamed, then blocked all later files
 in a restored cluster, and that another file of the same number still ran late. The SQL of a later file then counted however old it was, which blocked a squashed folder that repeats an `ANALYZE`.
 
-**Test.** `migrate.TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere`, `TestARenumberedFileCountsInItsNewPlace`.
+**Test.** `migrate.TestNoMigrationRunsTwiceOrLateOnADatabaseFromElsewhere`. [One rule](../decisions/unknown-past.md) has since replaced the guesses about unknown names.
 
 **Cost.** An export does not carry withdrawals, so if a withdrawn file was a database's last, the next must sort after it in a new cluster. A new first file cannot be told from a fresh start until the later ones are submitted.
 A node of 0.1.0 that runs the job does not check.

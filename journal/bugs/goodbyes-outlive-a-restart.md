@@ -36,8 +36,9 @@ in both. A and B receive the same as if C's process had ended for good, which is
 | `node confirm` refuses while the awaited address rejects dials | Recovery, whenever the machine is up and its disk is dead |
 | Believe a reset, but not ICMP's "port unreachable" | Nothing, but it closes nothing either: a firewall can be set to send either |
 
-**Test.** `sim.TestRefusedDialsAreNoEvidenceThatPeersAreStillStopped`, `sim.TestNodesThatReturnBehindAFirewallWaitForTheLastToStop`, `sim.TestFiveNodesThatStopInAnyGroupsAreAllClean`, `sim.TestGoodbyesOfAllWhoThenReturnUnheardAreNoEvidence`.
-`sim.TestNodesThatStopOneByOneAreAllClean` and `faults.TestStopIsCleanOnlyOnEvidence` hold unchanged.
+**Since then,** [the last node does exit 75](stop-behind-a-rejecting-firewall-exits-0.md), and the pledge is gone.
+
+**Test.** `sim.TestRefusedDialsAreNoEvidenceThatPeersAreStillStopped` and `sim.TestGoodbyesOfAllWhoThenReturnUnheardAreNoEvidence`.
 
 **Cost.** If all nodes but one are stopped with SIGTERM, and that one never returns on any disk, the next start needs `node confirm`. Among three, or with over 10 s between the stops, it already did.
 The simulator's operator now ends that wait too. Kills, power losses, SIGUSR1 and a stop of all at once pledge nothing.

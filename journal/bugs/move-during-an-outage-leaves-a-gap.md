@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A node mends from its reserve with or without a replica. Before a leader takes a base over a hole, it asks every other node that is up. No message or file has changed, but a node of 0.1.0 answers that it has nothing.
 
-By the code, a hole remains if all three replicas leave before one of them has copied those seconds, which it does every five. Drains begun just after the restart did not show that.
+By the code, a hole remained if all three replicas left before one of them had copied those seconds: [a later fix](quick-moves-during-an-outage-leave-a-gap.md) closed it.
 
 **Test.** `TestANodeThatADatabaseHasLeftMendsItsChain` in `internal/backup/saver`.
 

@@ -52,7 +52,7 @@ A read of at most one row, of any size, is thereby as safe as a write.
 
 ### Without `?transactions=yes`
 
-Transactions that may write are refused. A read-only one can still stay open, and its reads go stale: `TestTheNativeClientReadsNothingStaleAfterALostCommit` is expected to fail.
+Every interactive transaction is refused. Read-only ones used to be taken, and could stay open, so that reads went stale under default settings. `TestTheNativeClientReadsNothingStaleAfterALostCommit` holds that mended.
 
 **A fix that was undone.** A sound one sends the same bytes, but the two need different answers only once the database has changed. So a424106f ran a read only while its snapshot was the leader's present state,
 unless every call had come on the connection that carried its baton. That ended the stale read. But the tester of the fix saw 5 of 5 sound reports fail, with no proxy and no fault, after a `get()` of many rows and

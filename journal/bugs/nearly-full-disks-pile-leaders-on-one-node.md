@@ -1,6 +1,6 @@
 # Disks that hover at their reserve can leave one node with most leaders, refusing most calls
 
-Status: open
+Status: fixed
 
 **Found by.** A developer, in runs A, B and F of [the wide overload](../measurements/wide-overload.md).
 
@@ -13,4 +13,8 @@ but grows only while some mate is neither spared for its disk nor catching up. T
 
 **What was tried.** Two other faults of that overload were fixed, and F has both fixes. With disks of 11 GiB in place of 7, none reaches its reserve and the cluster recovers.
 
-**Test.** `survey.TestANodeThatRefusesMostCallsShedsLeadersToIdleMates` shows only that such a node sheds nothing without its penalty. It fills no disk.
+**Fix.** A full leader hands over only once its successor's room has lasted: half a second if that is half a reserve above the reserve and the others are a majority,
+and otherwise ten. And a node that refuses calls counts for at least 1.2 times the busiest mate that could take some, whatever it runs.
+Run F was not repeated. With all disks filled at once at month end, 165 leaders had moved as they filled and 172 as they emptied, and the calls stalled for 2 to 3 s each time: see [full disks](../decisions/refusing-on-full-disks.md).
+
+**Test.** `sim.TestLeadersStayWhileDisksFillTogether` and `survey.TestANodeThatRefusesMostCallsShedsLeadersToIdleMates`.

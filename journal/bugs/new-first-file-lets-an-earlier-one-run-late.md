@@ -1,6 +1,6 @@
 # If a folder's first file is new to an import, a file can run after a later, renumbered one
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of the last fixes.
 
@@ -11,6 +11,6 @@ The fee runs after the multiplication, and gives 1205 where the order gives 1700
 
 **What was tried.** 9fba3019 counted every renumbered file, and refused this. It also refused a sound folder that repeated the SQL of a squashed file, with advice that could not help. f574e1ce took that back, and so let this in.
 
-**Left to try.** The two ledgers look alike, so refuse both. The message must name the later file, and advise a comment in it.
+**Fix.** The two ledgers look alike, so [both are refused](../decisions/unknown-past.md) until the unknown names are retired. That also ends a race, in which the job began before the renumbered file was submitted.
 
-**Test.** `migrate.TestARenumberedFileCountsThoughTheFirstIsNew`, expected to fail.
+**Test.** `migrate.TestNoFileRunsAfterARenumberedOneHoweverFewAreSubmitted`.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Until `cluster upgrade`, no migration is accepted while a database has that note. `--applied-through` removes it. A node of 0.1.0 still accepts one.
 
-**Test.** `migrate.TestBeforeTheUpgradeAnImportIsAdoptedFirst`.
+**Test.** It went with the fix, once no node of 0.1.0 could run beside this build.
 
 **Cost.** None.

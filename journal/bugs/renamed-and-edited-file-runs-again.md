@@ -1,6 +1,6 @@
 # A migration that was both renumbered and edited runs again on an import
 
-Status: open
+Status: fixed
 
 **Found by.** The tester of [a fix](renumbered-folder-runs-again-on-imports.md), from the code.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** A database records only a file's name and checksum, and both differ.
 
-**Why nothing mends it.** That record is the same as if `2_cents` had been withdrawn and `3_cents` were its correction, which must run.
+**Fix.** That record is the same as if `2_cents` had been withdrawn and `3_cents` were its correction, which must run. We had taken that for proof that nothing could mend it, but both can be refused:
+[an unknown name stops its database](../decisions/unknown-past.md) until it is retired.
 
-**Test.** `migrate.TestAFileThatWasRenamedAndEditedDoesNotRunAgain`, expected to fail.
+**Test.** `migrate.TestAFileThatWasRenamedAndEditedDoesNotRunAgain`.

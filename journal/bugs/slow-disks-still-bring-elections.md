@@ -1,6 +1,6 @@
 # After disks that were far too slow have recovered, some calls are still refused
 
-Status: open
+Status: fixed as far as the leaders go. The refusals were not reproduced
 
 **Found by.** A tester of the fix for [slow disks](hang5-slow-disk-stops-all-writes.md).
 
@@ -24,7 +24,12 @@ A fifth is kept: once a node refuses calls and no disk of the cell is slow or ra
 The 6 s for which a cold start is waited out (`database/diskwait.go`) stay: they probably give the longest refusals, of 6 to 8 s, but
 over ten minutes those are fewer than a hundredth, and a cold start on sound disks needs them.
 
-**Test.** `survey.TestACellIsLevelledAMinuteAfterItsDisksHaveRecovered` shows that the leaders stay. It does not show the refusals.
+**Fix.** Having been behind spares a node leaders only while some disk of the cell is still saturated, which ends a minute after the recovery. What the fourth attempt lacked is
+now the receiver's own rule: a node that has been behind [accepts no busy leader](../decisions/catching-up.md#handing-leaders-back) until it has worked off its backlog, nor one that is short of CPU.
+
+`--phases slow-disks/50s` at a quarter of the size, before this fix, did not show the bug: no leader moved, and p99 held in every second from 3 s after the recovery. The ten minutes at full size were not repeated, so the README keeps a line for them.
+
+**Test.** `survey.TestACellIsLevelledAMinuteAfterItsDisksHaveRecovered` shows that the leaders move. It does not show the refusals.
 
 ## Measurements
 

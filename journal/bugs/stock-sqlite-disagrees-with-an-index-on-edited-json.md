@@ -17,4 +17,4 @@ go on working, an export rebuilds them with SQLite's own functions, and an impor
 
 **Cost.** Stock SQLite still disagrees with the replica's own file of a database that has such an index, until `REINDEX` on the copy.
 
-**Test.** `sqlite.TestStockSQLiteAgreesWithEveryIndexOnExtractedJSON` and `TestAnIndexOnEditedJSONThatExistsGoesOnWorking`.
+**Test.** `sqlite.TestStockSQLiteAgreesWithEveryIndexOnExtractedJSON`. Indexes that exist [have since been closed to new entries](older-index-on-edited-json-differs-for-stock-sqlite.md).

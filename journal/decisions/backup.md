@@ -19,7 +19,7 @@ A lost site took everything. An upload for each database, as tools for a single 
 | Whether a deletion waits for the bucket | For a few seconds. [Since then](lives-of-a-name.md) its replicas are kept until they are saved | Waiting without a limit |
 | Several archives at one URL | Refuse, and list them | Take the newest. That would be a rehearsal's, or a recovery's that was cut short |
 | Whether a recovery starts a backup | No | A new archive at once, as first designed. A rehearsal would then write into the real bucket, and would need credentials that may |
-| S3's credentials | The environment, or static keys in the shared file | minio-go's chain. Its reader of that file also runs programs and signs in over the network, and its roles ask a metadata address. For the same reason there is no default endpoint |
+| S3's credentials | The environment, or static keys in the shared file | minio-go's chain. Its reader of that file also runs programs and signs in over the network, and its roles ask a metadata address. For the same reason there is no default endpoint. [Later](bucket-requests.md) these were let in, where the operator names them |
 | A first step of hourly bases alone | Skipped | It needed its own interval, its own meaning of "behind", and left nearly every time in a gap. With mending, bases are only what a chain starts from |
 | What a sweep trusts | The node's clock and the store's must both say that a base has expired, and the base that becomes the oldest is read first | One clock. A node that jumps a month ahead would delete all history |
 | How an erasure reaches packs | A mark, which makes their nodes regroup at once and leave the database out | A key for each database. Losing one small object would then lose a tenant |

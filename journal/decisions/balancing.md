@@ -43,6 +43,21 @@ At 30,000 writes a second a quarter is too much: by the profile it is a tenth of
 shrinks with the load, as chance does: six times the root of the mean, between 6% and a quarter. That is 10% at month end and 7% at twice that. In one run at 32,000/s it made 50 hand-overs in the
 first 21 s, and none in the next 72. Its gain was not measured by itself.
 
+## Calls on the directory kept tenants from a node
+
+`elastic.TestGrowAndShrink` once waited two minutes for a node that led 39 of 300 databases, at a load of 147 calls a second against 111 to 138. We suspected the penalty for refusals. But the status shows the load without it,
+and the figures add up otherwise: 2.1 calls a second for each tenant, and 30 for each of the four shards, which the test asks all the time. That node led two shards. Leaders were counted without system databases and load with them.
+So it could take no busy tenant, and a shard was too heavy to move: 30 is more than 0.6 of a gap of 36.
+
+| Option | Outcome |
+|---|---|
+| Ignore larger gaps | Only moves the rate at which it happens |
+| Leave system databases out of the load | One node could keep all of a cell's busy shards |
+| **Level the two loads apart, by the same rule** | Tenants end even wherever the shards are. A node that leads two busy shards hands one on |
+
+A node with a busy shard now has that work on top of its share of tenants. If that is too much, the penalty for refusals takes tenants from it.
+With both builds side by side on crowded CPUs, the six nodes were even after 9 to 56 s before (8 runs), and after 9 to 16 s since (11 runs). `survey.TestCallsOnTheDirectoryDoNotKeepTenantsFromANode` has the figures of the failure.
+
 ## Idle cost
 
 A round looks at groups only if the cell's reports have changed. With 60,000 replicas a node, idle CPU

@@ -1,6 +1,6 @@
 # Turns in bursts
 
-From 84% of the CPU, the calls of busy databases wait for one common burst of turns, 4 to 50 ms apart. Reads, transactions and quiet databases go ahead of it.
+From 84% of the CPU, the calls of busy databases wait for one common burst of turns, 4 to 50 ms apart. Reads, transactions and quiet databases go ahead of it. [The curve](quiet-nodes.md#the-pace) has since changed.
 
 ## The problem
 

@@ -96,6 +96,8 @@ One inside a transaction counts only if that commits: at first a call that was r
 
 ## One rule for an OFF that is missed
 
+Release 0.2 [refuses every script that leaves its `OFF` standing](stock-clients.md#an-off-that-is-left-standing), and so needs less of this.
+
 On a file, no action runs between `OFF` and `ON`. So none runs here either, if it is Flotilla that has lost the `OFF`. The shapes above remain only where actions are documented to run:
 after an `OFF` inside a transaction, at the head of a dump, or on a stream that the application closes itself.
 

@@ -18,7 +18,7 @@ A rollback by SQLite itself was already followed, and held in the new tests.
 ## One state and two tables
 
 Release 0.1.0 met each breach with a guess, as the later sections describe, and testers found some thirty cases between the guesses. A baton named the leader's transaction, and nothing kept the client's.
-Now a stream has an *ending*, in `database/belief.go`. One table says what each kind of statement does in each ending. A second, in `refusal.go`, says what mark a node leaves on the baton of a call that fails as a whole.
+Now a stream has an *ending*, in `database/stream/ending.go`. One table says what each kind of statement does in each ending. A second, in `refusal.go`, says what mark a node leaves on the baton of a call that fails as a whole.
 Sockets, cursors and scripts have no state of their own. Where a section below differs, this one holds.
 
 | Question | Choice | Why not otherwise |

@@ -34,3 +34,25 @@ One thing stood in a later release's way. A directory's names were checked befor
 compares with those and not with what we remember of it. With the default log, the two archives took 5.6 MB, nearly all of it compressed zeros;
 with `--log-limit 16MiB` they take 1.1. By hand, d1d15c9 exited 65 and changed no byte or time of a directory that this build had
 made, stopped, crashed on or only waited on. Run `test/upgrade/testdata/record.sh` for each release.
+
+## Version 4, and the end of the gates for 1 and 2
+
+About forty files asked whether a node of 0.1.0 might be listening, and each answer was a second behaviour to keep right. The gates are gone, so this build
+cannot serve at version 1 or 2. It still reads all that those stored.
+
+| Option | Outcome |
+|---|---|
+| Exit, and have the operator go through 8c37632c | Stored data would not open in a later build |
+| Raise the version in `cluster.json` at the start | The version is replicated, and a node cannot know that no older one runs beside it |
+| Refuse links from older builds | Their greeting does not say what they read, and a node whose record is merely stale needs its links to learn that |
+| **Run the groups, refuse clients and do no upkeep, until every member says that it reads 3; then one of them raises it** | Chosen |
+
+The rise stops at 3, so 8c37632c can still be put back, and a member with that build counts as able to follow. The first node by name that reads more does it:
+`NoteAllPastsUnknown` from a second one could come after the rise, and mark a new database. Older nodes go on serving the groups that they lead, as they always did.
+A call that one of them forwards to a new leader is refused there. The engine keeps its two gates, for joint configurations and for asking a peer for a page, since it runs during the wait.
+
+**What it needs before the rise.** A node announces its addresses, since old data may be opened at new ones.
+And a cluster of version 2 with one lost disk waits twice: for `node confirm`, since its nodes start together without a keeper, and then for an empty node of that name.
+
+**Tests.** `upgrade.TestAClusterOfVersion2WaitsForItsLastNodeWhichMayBeEmpty`, and `TestVersion2LosesNothingIfItsNodesAreReplacedInTurn` under load with the real e1b777e9.
+The test that rolls forward and back now runs 8c37632c, whose data, backup, export and tokens are fixtures.

@@ -95,6 +95,21 @@ What would help is fewer pointers in active groups and open databases, and we fo
 **The ceiling.** Go returns memory promptly only above its limit, so a busy node ends up at that limit plus some 70 MB. With 7/16 of 3 GiB that was 1,474 to 1,505 MB.
 Beyond it the garbage was allowed a quarter of the arena too, which gave 1,578 MB at full size. The limit is now 5/12, and the garbage's least room depends on the heap alone.
 
+## Go never begins first
+
+Go begins a collection when 70 to 95% of the room is used, and the node began its own at 68 to 85%. So Go often came first, above all in a failover's burst, or when the limit had just been lowered.
+In five traced minutes of 8c37632c with a node away, half of the collections were Go's. Those 40 made 2,267 calls slow, and the node's 42 made 161.
+
+Go is now told a goal and a limit that are larger by half the room, up to a sixteenth of the node's memory, and the node still begins at the true ones. That slack is given only once a third of the room is used,
+since Go returns free memory only above the limit that it knows. A prototype with a fixed slack lacked that. The slack is really used only if a node allocates that much in 100 ms.
+
+Old and new ran as nodes of one cluster, in memory, for 50 s at 25,000/s. The two old nodes began their three collections with heaps of 396 to 609 MB, and the three new their six with 379 to 647, none of them Go's.
+So that run shows no harm, and no gain: it had no burst. The cheaper entry and checkpoints had by then cut a node's garbage from about 32 to 12 MB a second, so collections came 45 s apart, and not 10.
+Of the rest, a call's `job` is a sixth. A TLS handshake leaves about 60 kB.
+
+**Marking more slowly** ended nearly all slow calls in that prototype, but took a patch to Go's runtime, whose quarter is a constant. Sweeping looks like a third of a collection, but it runs only in the gaps between rounds.
+A quiet node has 150,000 live objects, two thirds of them for its 3,600 replicas, and no line allocates more than 4% of them.
+
 ## Not done
 
 - **A larger heap.** A busy node's already grows to 850 MB of the 900 that it may have. Letting a young heap grow faster would, by the

@@ -28,6 +28,7 @@ The third part is why an earlier attempt, a rest between handshakes, made things
 | The share is counted in the thread's own time | An RSA key costs several times what an ECDSA key does, and the clock would also count time that others had the CPU |
 | A connection whose client has closed is dropped unread | That takes one system call |
 | Newest and oldest go by turns | In order, a health check with a short timeout always fails. Newest first, a flood could starve a client for good |
+| The first 256 after a start do not wait | Without them the node has no calls to spare the CPU for: see [a rolling restart](catching-up.md#what-stands-in-the-way) |
 
 Not done: dropping the post-quantum key exchange, which is half of a handshake's time, since that is the client's choice of protection.
 Resumption was already on. In TLS 1.3 it spares only the signature.

@@ -29,3 +29,13 @@ Any other script runs as it is written, as it always has. So does, but in one tr
 of migrations, or with orphans while it does not turn foreign keys off. If that then fails, the error gives the reason and names `db import`.
 
 A dump of 100,000 rows and 13 MB took 4.0 s, in one run with three nodes and the command on two busy CPUs.
+
+A dump that begins a transaction may also have `DROP ... IF EXISTS`, as DB Browser for SQLite writes it. It is replayed if the database has nothing of those names, and otherwise runs as it is written.
+
+## Rowids
+
+A plain `.dump` keeps a virtual table's rowids and drops those of a table that has no column for them. Two fixes read the triggers to learn whose rowids an index held, and compared the sets.
+Both had holes: an application can feed the index itself, and the old numbers can be in any column while both sets are 1 to n.
+
+Now no trigger is read. A dump is refused if it gives rows without rowids to such a table, and has data for a virtual table. `--accept-new-rowids` is the user's word that the two are unrelated.
+Two cases are known to be safe, and need no flag: an index that names its content and agrees with it, and one that a script fills as it runs. Rowids in an ordinary table's column stay unseen; SQLite never promised those.

@@ -70,7 +70,7 @@ Those that are not listed are as strict as before, or stricter.
 | 2a2ae862: no cascade may follow a script that had no use for its `OFF` | Outdated by [a fix](../bugs/idle-off-of-a-script-is-forgotten.md), which names that cost. Five scripts that need their `OFF` took its place among the sound uses, and the expected failure is narrower |
 | 2a2ae862: the cursor of many steps has another test | The old one counted no spooled rows, so it could not see the fix. The new one fails if small steps are not spooled, and passes with the old one's rows too |
 | 6ab95a5a: `migrate --resume` is checked with `--json` | Strict enough: the plain warning comes from the same function, and is checked for a release |
-| a82dc0f1: the test of disks below their reserve became an expected failure | Its fix was taken back, and [the bug](../bugs/full-disks-and-a-kill-leave-a-gap.md) is open in the README. No test was added for the refused writes that the fix had caused |
+| a82dc0f1: the test of disks below their reserve became an expected failure | Its fix was taken back, and [the bug](../bugs/full-disks-and-a-kill-leave-a-gap.md) stayed open until a second one, whose tests also cover the refused writes that the first had caused |
 
 ## Losses "by design"
 

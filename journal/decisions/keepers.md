@@ -20,6 +20,8 @@ A log's *position* counts its synced batches. Each log lists *keepers*, the othe
 3. A new list moves the position, and is in force once *w* of the old list have synced that.
 4. An entry that all of three or more voters have synced counts at once.
 
+Rule 2 has since been narrowed [for keepers that start together](keepers-that-start-together.md).
+
 **Why it holds.** Take a snapshot S, with the list L, and suppose that it is restored. Look at the first position after S that counted. Either L was still in force, or
 this position is the one that replaced L. In both cases *w* disks of L have it. At most *w*−1 of L may be silent, so one of those answers, and its answer is
 an objection. The answer names the new boot's random number, so it was made after the old process had ended, and a keeper listens to a new boot only once that has vouched for

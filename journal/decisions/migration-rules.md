@@ -37,3 +37,8 @@ A file that changes an old orphan's key is refused too.
 
 Some databases have had them, so new ones must get the same rows. The catalog's text of a new migration begins with a mark, which travels with it into shards' copies and backups and is no part of its checksum.
 Text without the mark is read by `migrate/earlier.go`, which is why those rules could not be deleted.
+
+## `TEMP` tables, and strings in double quotes
+
+Two of fifteen public folders have a `TEMP` table that the same file drops. It is made an ordinary one, which nobody can see, since a file is one transaction. Its `IF NOT EXISTS` goes, or a real table of that name would be filled and dropped.
+Two others have a string in double quotes. That stays refused: the same text is how [a rebuild stores a column's name in every row](../bugs/misspelled-quoted-column-is-a-string.md), and the error says what to write.

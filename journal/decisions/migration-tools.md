@@ -53,3 +53,11 @@ Before it, a migration that was wrong without failing reached 6,000 firms in 16 
 `cli.TestMigrateDoesWhatTheFilesOwnToolDoes` has drizzle-kit 0.31.11, Prisma's schema engine and goose 3.30.2 migrate a local file, and compares rows and schema.
 dbmate, sql-migrate, Flyway and golang-migrate were not run: `migrate.TestOnlyTheUpwardHalfRuns` and `TestDirectoriesOfOtherTools` have their forms.
 Saving two samples in 23 other ways each found one silent misreading. With CR alone for line ends, a dbmate file was a single comment, and passed for an empty migration. That is now refused.
+
+## Harmless files
+
+Seven of fifteen public folders were refused. These are now taken, from cluster version 4 on, since an earlier node would read the stored file as invalid:
+
+- **A file without statements.** A last file without even a comment is still refused, as it is probably unfinished and could not be edited afterwards. So is blank SQL over HTTP, unless the request says that it is meant.
+- **`BEGIN` and `COMMIT`** in any file that its tool does not wrap, and the `COMMIT ... BEGIN` by which a file steps out of its tool's transaction. Ours stands for them.
+- **A comment that speaks of undoing,** if the tool says where the undo half is, or has none, or if the rest of the file only adds things that it has not removed. To look only for a later `DROP` would have let in undo halves that update rows, or put back what the file dropped.

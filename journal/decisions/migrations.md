@@ -37,7 +37,7 @@ data in memory. `flotilla bench month-end --phases migrate` repeats it.
 | 500 | 2 ms | 10 | 20.6 s | 58 ms |
 | 500 | 2 ms | 1,500 | 19.8 s | 62 ms |
 
-The pace of 400 visits a second sets a floor of 15 s. Between pages the job waits for its slowest visit and for the directory,
+The pace of 400 visits a second, which [now holds only on busy nodes](upkeep-by-what-is-spare.md), sets a floor of 15 s. Between pages the job waits for its slowest visit and for the directory,
 which is why pages grew to 500. The 72 s run is not explained. Other work may have been on the same CPUs, as the generator
 itself ran 22 ms late against 5 ms in the others; its audit passed. A profile of a quiet run put the cost at 15% of a CPU
 per node.

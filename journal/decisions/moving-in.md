@@ -25,4 +25,4 @@ of a fleet that has just moved in would otherwise stop everyone else.
 
 **Cost.** A database without a ledger gets one more read before its first migration. An import that wrote a ledger differs from its file, so repeating it needs `--skip-existing`.
 
-**What remains.** The directory [notes an import](../bugs/imported-database-gets-its-migrations-again.md) that came before the cluster had migrations. A database whose application has made its own tables gets them all unless the flag is given.
+**What remains.** The directory [notes an import](../bugs/imported-database-gets-its-migrations-again.md) that came before the cluster had migrations. A database whose application has made its own tables is [left alone if a second run could change rows](unknown-past.md#tables-that-an-application-made).

@@ -1,7 +1,7 @@
 # One polled loop
 
-On a node with one or two CPUs, the rounds' goroutine reads the links and the client port, and writes frames and responses. With three or four it
-leaves the port to loops of its own, and with more the links too. It sleeps on the sockets while there is CPU to spare, and by the clock otherwise.
+On a node with one or two CPUs, the rounds' goroutine reads the links and the client port, and writes frames and responses. With more it
+[leaves both to loops of their own](many-cpus.md). It sleeps on the sockets while there is CPU to spare, and by the clock otherwise.
 The log is written by a thread that Go's scheduler never sees. There is no io_uring.
 
 ## The problem

@@ -45,7 +45,7 @@ Now pages are sent where the entries span over 128 MiB of log, and would take mo
 | 80 ([plot](../plots/long-absence.svg)) | pages | 908 | 27 | 489 | passed |
 | 90, at a quarter of the size, past the end of a log of 300 MiB | pages | 673 | 31 | 436 | passed |
 
-So a middling absence now moves three or four times the bytes. One pass over the log for all groups, as a start makes, would send less, but needs the receiver to take all its groups' entries in step. It was not built.
+So a middling absence now moves three or four times the bytes. One pass over the log for all groups, as a start makes, would send less, but needs the receiver to take all its groups' entries in step. It [was built later](catching-up.md).
 
 In all three the worst windows are those with the node's first two seconds. In the run of 50 s it then used 73 to 80% of its CPU and pulled nothing, so that is the clients' handshakes and not the recovery.
 

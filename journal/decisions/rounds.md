@@ -2,7 +2,7 @@
 
 Rounds are immediate until 74% of the CPU is in use, and grow to 4 ms at 92%. Calls coalesce [only later](bursts.md).
 The log keeps to 350 syncs a second by itself. A transaction waits for a majority twice, and its calls ask for urgent rounds.
-A node with several CPUs runs turns beside the rounds. [The single loop](polled-loop.md) came later.
+A node with several CPUs runs turns beside the rounds. [The single loop](polled-loop.md) came later, and [the cap and the curve](quiet-nodes.md) have since changed.
 
 All runs here are small: 600 databases at a tenth of the size, in memory, 3 to 8 s a rate, on a machine that others kept busy.
 The same build's CPU per write varied by a fifth within minutes. None ran on a disk with latency. Only the last table's runs

@@ -66,7 +66,7 @@ appends, on a virtual ext4 disk shared with other work.
 | Recycled, on tmpfs (so CPU only) | 91 µs, or 0.46 µs an entry |
 
 Filling new files with zeros first would buy the difference during the log's first lap only, for twice the
-bytes written, so it is not done. `Open` on 512 MiB: 0.99 GB/s over three runs of which the first was cold, 2.2 GB/s over ten.
+bytes written, so it is not done. [Small batches now do](quiet-nodes.md). `Open` on 512 MiB: 0.99 GB/s over three runs of which the first was cold, 2.2 GB/s over ten.
 
 ## Tested
 

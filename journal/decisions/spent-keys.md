@@ -58,6 +58,19 @@ a lookup reads a page or two from the disk. The month-end benchmark was not run 
 **Collisions.** A fingerprint has 72 bits. At 17 million keys a new one meets its double once in 3·10¹⁴ calls. A cluster that takes 7,500 keys a second all day, all at such
 firms, refuses one good call in 1,200 years. With the trial's 64 bits it would be one in five years.
 
+## A filter
+
+At full size, expiry added about 2 µs to the average write, and the lookup was most of that. So a leader fills Bloom filters of the fingerprints, and reads the table only for a key that they pass.
+
+| Option | |
+|---|---|
+| Load them at the first keyed call | A failover would wait, as in the trial above |
+| One filter, built anew whenever it is full | Each time, lookups would go without it for minutes |
+| **Up to four, each four times the last. One lookup in sixteen reads four more rows** | Chosen. Entries move only to rows with higher ids, so one pass in that order misses none |
+
+They take 12 KiB at first, and 1 MiB for 650,000 keys. That is under two hours of the busiest firm, and five of an average one at 30,000 writes a second. Beyond it they are dropped, and a lookup costs what it did.
+While keys expire, the leader's turn takes [3 to 8% less](../measurements/leaders-turn.md#a-second-search-from-dde3e70a).
+
 ## Clocks
 
 Keys are forgotten by the table's own clock, which only monotonic time advances, so no clock that jumps ends their protection. That clock does not know how long a database

@@ -49,6 +49,22 @@ But p99 was 100, 86 and 88 against 84, 79 and 205, and a write took 7 µs more. 
 **Not built.** One SQLite transaction for a whole turn would save about half of the 8 µs that journalling, copying and adopting pages take, but a failed call would run its turn again.
 Abbreviated replies between nodes would save about 1.
 
+## The port, routing and links, line by line
+
+At bbdd1d78 these took 49 µs of a write at 30,000/s, against a floor of 14 without TLS. We charged each sample to the innermost line of ours on its stack, hoping for a few large ones.
+There are none. The kernel has 17, of which 5 are loopback's receiving end. AES has 4, clients' new handshakes up to 2, copies 4 and checksums 1. The other 20 lie on over a hundred lines, none above 0.6, nearly all first touches.
+
+Old and new then ran as nodes of one cluster: five secure nodes in memory, 400 databases, 24,000/s, one profile of 25 s.
+
+| Change | µs a write | |
+|---|---|---|
+| **The port keeps a client's address beside its state, prefetches a reply, and checks headers eight bytes at a time** | -1.0 together. Their lines had 0.5, 0.7 and 0.6 | Kept |
+| **Links share their three buffers for frames**, so that all but the first link find them in the cache | Copies 2.1 to 1.5 | Kept. An idle link also holds none |
+| One copy of each node's name, and of a token's issuer | -0.3, within the noise | No |
+
+Not built: compressing forwarded calls. The bytes on the links cost about 7 µs in all, a third of them are deltas, and the quickest compressors take as long for a byte as AES does.
+What would remove 10 µs is not to forward at all, which [our own client](../../docs/clients.md#go) does, and a plain load balancer cannot.
+
 ## The other ways in
 
 Three nodes on that machine, 64 clients that each wait for their answer (two for the last row), 2 s each, once. µs of CPU a call, over all nodes.

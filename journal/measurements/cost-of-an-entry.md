@@ -51,7 +51,7 @@ By the time an acknowledgement comes, a few milliseconds of SQL have emptied the
 ## What is left
 
 A node allocated 13 kB a write, over a third of it in Raft's messages, where every field is a pointer. Raft's maps, which a plan cannot follow, cost a leader some 5 µs. No single function of the rest is over 2 µs.
-Short of a path around Raft, only fewer entries would help, and that takes a second of latency in this shape.
+Short of [a path around Raft](../decisions/steady-replicas.md), which came later, only fewer entries would help, and that takes a second of latency in this shape.
 
 Calls of the native and serverless clients still go through `net/http`, for 20 to 33 µs more. The guard on the native client's transactions counts every call of a connection from its first bytes,
 so serving only its plain calls on the fast path would mislead that guard. Moving it there whole was not tried.

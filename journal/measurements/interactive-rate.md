@@ -23,6 +23,29 @@ and lengthen each of those 28 hops. So at 6,000/s the busy firms' queues grew wh
 
 With that, p99 at 4,500/s was 60 and 77 ms against 82, and at 6,000/s 1,638 and 178 against 2,163.
 
+## At dde3e70a
+
+Five secure nodes in memory, 400 databases at a twentieth of the size, 6 s a rate, on eight quiet CPUs of a Xeon. One run each, all audited.
+
+| p99, ms | 8c37632c | dde3e70a |
+|---|---|---|
+| 4,000 transactions/s | 72 | 43 |
+| 5,000 | 105 | 100 |
+| 6,000 | 1,786, with 5,612 acknowledged | 157 |
+| 70,000 reads/s, and µs for one | 188; 61 | 113; 59 |
+| Reads acknowledged of 90,000/s | 77,381 | 77,590 |
+
+In a second pair, on a noisier machine, neither 8c37632c nor 2813f850 held any rate. From 4,500 to 6,000/s in steps of 500, their p99 was 541, 680, 823 and 1,262 ms against 299, 197, 151 and 332. The most that they acknowledged was 6,165 and 5,865 a second.
+A second run of 2813f850 had 498, 112, 99 and 762 ms, and 6,489 a second.
+
+**So the rate that holds is at most about 1.15 times the release's, a transaction takes as much CPU, and the aim of 1.4 is missed.** Reads are level.
+
+At 5,000/s a transaction took 950 µs: links 250, the turn 180 beside SQLite's 90, the engine 160, and clients' sockets, TLS and HTTP 160. Links are dear because rounds are a quarter of a millisecond apart,
+and longer ones would lengthen the busiest firm's lock. Only fewer hops would help both. A follower that forwards a call could vouch for its term, but a read also waits for the leader's keepers, who would have to vouch too.
+
+**An ORM's posting on one database.** `BenchmarkDrivers` with `-link 500us`, eight writers of GORM's posting, three runs each on quiet CPUs, in postings a second:
+ours 67, 67, 68; the stock driver at the leader 58, 59, 60; and at a follower 39, 40, 40. At any of three nodes that computes to 45, where an earlier experiment had 43. **Ours is 1.5 times that**, and 1.14 times the stock driver's at the leader.
+
 ## How long an urgent round waits
 
 One cluster ran each share of the pace in turn, three times for 6 s, and passed its audit.

@@ -1,7 +1,7 @@
 # Overload with all databases busy
 
 Do five nodes go on committing, refuse quickly, and recover? **With room on their disks they take 15,000 writes a second for ten minutes, and recover at once from twice that.
-On disks that fill, they [still do not recover](../bugs/nearly-full-disks-pile-leaders-on-one-node.md).**
+On disks that fill, they [did not recover](../bugs/nearly-full-disks-pile-leaders-on-one-node.md).**
 A node's return at 15,000 still brings a minute of refusals. Each run was made once, on 11 or 12 CPUs of a machine whose others ran tests. Builds and tests of low priority at times shared the generator's.
 
     flotilla bench month-end --reference --secure --shape wide --scale 0.5 --disk-size 11GiB \

@@ -69,10 +69,11 @@ func (s *site) node() *harness.Node {
 // try runs a command, given as words and further arguments, and returns its exit code and all its output.
 func (s *site) try(words string, args ...string) (int, string) {
 	cmd := harness.Command(s.t, append(strings.Fields(words), args...)...)
-	cmd.Env = append(cmd.Env, "FLOTILLA_TOKEN="+s.Token, "FLOTILLA_SECRET_FILE="+s.SecretFile)
+	at := s.Nodes[0] // even if it is down, since the default address may be a real cluster's
 	if slices.ContainsFunc(s.Nodes, (*harness.Node).Running) {
-		cmd.Env = append(cmd.Env, "FLOTILLA_URL="+s.node().URL)
+		at = s.node()
 	}
+	cmd.Env = append(cmd.Env, "FLOTILLA_TOKEN="+s.Token, "FLOTILLA_SECRET_FILE="+s.SecretFile, "FLOTILLA_URL="+at.URL)
 	out, _ := cmd.CombinedOutput()
 	return cmd.ProcessState.ExitCode(), string(out)
 }

@@ -187,3 +187,20 @@ func TestAClusterThatIsRolledBackLeavesTheArchiveAlone(t *testing.T) {
 		s.wantExport("acme", rows)
 	}
 }
+
+func TestAnExportAndAForkOutlastAThrottle(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.exec("acme", insert)
+	at := s.bookmark("acme")
+	throttle := func() {
+		s.bucket.Set(storetest.Busy)
+		time.AfterFunc(2*time.Second, func() { s.bucket.Set(storetest.None) })
+	}
+	throttle()
+	s.wantExport("acme", 1)
+	throttle()
+	s.want(0, "copy", "db fork acme copy --at "+at)
+}

@@ -3,12 +3,7 @@ package backup
 import (
 	"errors"
 	"net/http"
-	"strings"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
-	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // snapshot returns a function that puts a cluster of one node back as it is now. So one node can play a cluster and its
@@ -23,14 +18,25 @@ func (s *site) snapshot() (back func()) {
 		n.Stop()
 		n.Restore(copied)
 		n.Start()
-		s.Eventually("it is confirmed", func() error {
-			if code, out := s.try("node confirm n1 --accept-data-loss"); code != 0 {
-				return errors.New(out)
-			}
-			return nil
-		})
-		s.WaitReady()
+		s.confirm()
 	}
+}
+
+// confirm admits the copied disk of a cluster of one node.
+func (s *site) confirm() {
+	s.until("node confirm n1 --accept-data-loss")
+	s.WaitReady()
+}
+
+// until repeats a command until it succeeds.
+func (s *site) until(words string) {
+	s.t.Helper()
+	s.Eventually(words+" succeeds", func() error {
+		if code, out := s.try(words); code != 0 {
+			return errors.New(out)
+		}
+		return nil
+	})
 }
 
 func TestACloneChangesNothingInItsOriginalsArchive(t *testing.T) {
@@ -94,67 +100,7 @@ func TestARollbackThatNobodyNoticedRevivesNoToken(t *testing.T) {
 	s.want(0, "Recovered 2 of 2", "backup recover --from", first)
 	s.wantAccess("acme", leaked, false)
 	s.wantAccess("acme", good, true)
-	if _, out := s.try("sql suspended --token", s.token("suspended"), "SELECT 1"); !strings.Contains(out, "has suspended") {
-		t.Errorf("the suspension is lifted: %s", out)
-	}
-}
-
-func TestAFormerArchiveIsNamedUntilItHasHeardOfARevocation(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	s.create("acme")
-	s.start()
-	former, archive := s.bucket, s.awaitSaved().Archive
-	s.bucket = storetest.Start(t)
-	s.start()
-	former.Set(storetest.Full)
-	s.want(0, "the former archive "+archive, "db revoke acme")
-	for _, fault := range []storetest.Fault{storetest.None, storetest.Full} {
-		former.Set(fault)
-		if out := s.want(0, "", "db revoke acme"); strings.Contains(out, "former archive") {
-			t.Error(out)
-		}
-	}
-}
-
-func TestAFormerArchiveThatWasClosedRevivesNoToken(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	s.create("acme")
-	leaked := s.token("acme")
-	s.start()
-	former := s.bucket
-	s.bucket = storetest.Start(t)
-	s.start()
-	former.Set(storetest.Full)
-	s.want(0, "", "db revoke acme")
-	s = s.destroy()
-	s.try("backup recover --from", former.URL)
-	s.wantRows("acme", 0)
-	var broken error
-	if _, err := (harness.Client{URL: s.node().URL, Token: leaked}).Exec("acme", "SELECT 1"); err == nil {
-		broken = errors.New("a token that was revoked works again")
-	}
-	knownbug.Expect(t, "closed-former-bucket-warns-on-every-revocation", broken)
-}
-
-func TestACloneOfAnIdleClusterEndsNoneOfItsTokens(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	s.create("acme")
-	good := s.token("acme")
-	s.start()
-	clone := s.snapshot()
-	clone()
-	s.want(0, "", "db revoke acme")
-	s.awaitSaved()
-	s = s.destroy()
-	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
-	_, broken := harness.Client{URL: s.node().URL, Token: good}.Exec("acme", "SELECT 1")
-	if harness.Status(broken) != http.StatusUnauthorized {
-		s.must(broken)
-	}
-	knownbug.Expect(t, "clone-of-an-idle-cluster-ends-its-tokens", broken)
+	s.wantSuspended("suspended")
 }
 
 func TestAForkThatIsHeldUpRevivesNoNameThatWasDeletedMeanwhile(t *testing.T) {

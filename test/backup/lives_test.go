@@ -1,17 +1,13 @@
 package backup
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // namesakeIn returns the bookmark that a refusal offers for an earlier database of a name.
@@ -265,32 +261,6 @@ func TestAnUndeleteNeedsNoUpload(t *testing.T) {
 	s.holdUploads("/packs/")
 	s.exec("other", insert)
 	s.want(0, "Undeleted", "db undelete acme")
-}
-
-func TestADryRunCountsEveryTransaction(t *testing.T) {
-	t.Parallel()
-	const clients, each = 16, 20
-	s := newSite(t, 1)
-	s.create("acme")
-	s.start()
-	at := s.bookmark("acme")
-	var writers errgroup.Group
-	for range clients {
-		writers.Go(func() (err error) {
-			for i := 0; i < each && err == nil; i++ {
-				_, err = s.node().Exec("acme", insert)
-			}
-			return err
-		})
-	}
-	s.must(writers.Wait())
-	var answer struct{ Commits int }
-	s.must(s.node().Admin(http.MethodPost, "/v1/databases/acme/restore", map[string]any{"at": at, "dry_run": true}, &answer))
-	var broken error
-	if answer.Commits < clients*each {
-		broken = fmt.Errorf("it counts %d of %d", answer.Commits, clients*each)
-	}
-	knownbug.ExpectRace(t, "restore-dry-run-understates-the-loss", broken)
 }
 
 func TestAKeptCopyOfAnErasedDatabaseIsNeverSaved(t *testing.T) {

@@ -43,8 +43,8 @@ func TestARevocationThatCannotBeSavedSaysSo(t *testing.T) {
 	leaked := s.token("acme")
 	s.awaitSaved()
 	s.bucket.Set(storetest.Full)
-	s.want(0, "a recovery would undo it", "token revoke", leaked)
-	s.want(0, "a recovery would undo it", "db revoke acme")
+	s.wantUnsaved("token revoke " + leaked)
+	s.wantUnsaved("db revoke acme")
 	s.wantAccess("acme", leaked, false)
 }
 

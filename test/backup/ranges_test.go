@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/flotilla-db/flotilla/test/knownbug"
+	"github.com/flotilla-db/flotilla/test/harness"
 )
 
 // Rewrites of small databases make bases frequent.
@@ -35,5 +37,42 @@ func TestAHistoryListsNoGapThatIsNone(t *testing.T) {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
-	knownbug.ExpectRace(t, "history-lists-a-gap-that-is-none", gap)
+	s.must(gap)
+}
+
+// The leader's first look at the archive is slow, as after a move from another cell, whose packs it has yet to read.
+func TestTheEndOfAListedHistoryIsForkedWhileALeaderTakesOver(t *testing.T) {
+	t.Parallel()
+	for name, laterWrites := range map[string]int{"idle since": 0, "written since": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1)
+			s.create("acme")
+			s.start()
+			s.exec("acme", insert)
+			s.bookmark("acme")
+			var history struct {
+				Ranges []struct{ To struct{ Time string } }
+			}
+			s.must(s.node().Admin(http.MethodGet, "/v1/databases/acme/history", nil, &history))
+			harness.Stop(s.Nodes...)
+			var first atomic.Bool
+			slow := make(chan struct{})
+			s.bucket.OnGet(func(key string) {
+				if strings.Contains(key, "/packs/") && first.CompareAndSwap(false, true) {
+					close(slow)
+					time.Sleep(6 * time.Second)
+				}
+			})
+			_, release := s.holdUploads("/packs/")
+			s.Nodes[0].Start()
+			<-slow
+			for range laterWrites {
+				s.exec("acme", insert)
+			}
+			time.AfterFunc(5*time.Second, release)
+			s.want(0, "", "db fork acme copy --at", history.Ranges[0].To.Time)
+			s.wantRows("copy", 1)
+		})
+	}
 }

@@ -121,7 +121,7 @@ func TestRecoveryAfterEveryNodeIsLost(t *testing.T) {
 	s.revoke(leaked)
 	s.must(s.node().Delete("deleted"))
 	s.must(s.node().Delete("reborn"))
-	s.must(s.node().Create("reborn", nil)) // which refuses the migration, for want of the table
+	s.want(3, "failed migration", "db create reborn") // for want of the table
 	s.exec("acme", insert)
 	s.awaitSaved()
 

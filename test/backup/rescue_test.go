@@ -52,6 +52,7 @@ func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
 		s.want(0, "", "db suspend acme --writes-only")
 		s.want(0, "", "migrate --hold acme")
 		s.want(0, "", "migrate --withdraw 001_bad")
+		s.want(0, "Retired", "migrate --retire 000_old")
 		s.revoke(token)
 		// The node that is away would take this one, so its revocation is committed but not confirmed.
 		if err := s.node().Admin(http.MethodDelete, "/v1/tokens/"+auth.IDOf(signed), nil, nil); harness.Code(err) != "OUTCOME_UNKNOWN" {
@@ -77,6 +78,7 @@ func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
 	if _, out := s.try("migrate"); !strings.Contains(out, "withdrawn") || !strings.Contains(out, "acme") {
 		t.Errorf("the withdrawal or the hold is forgotten:\n%s", out)
 	}
+	s.want(0, "000_old", "migrate")
 }
 
 func TestARescueGoesOnWithoutASilentBackupOnlyIfTold(t *testing.T) {
@@ -131,4 +133,24 @@ func TestARestoreCanBeUndoneAfterARescueAndIsNotMadeTwice(t *testing.T) {
 	s.want(0, "Restored", "db restore acme --undo")
 	s.wantRows("acme", 2)
 	s.want(1, "nothing to undo", "db restore copy --undo")
+}
+
+// The recovery brings in the list by which its own token has ended too.
+func TestTokensThatARescueHasEndedStaySoInARecoveryButItsOwn(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	ended := s.NewToken("--admin")
+	s.leaveBehind(func() {})
+	s.awaitOutput("Rescued 1 of", rescueAll)
+	s.revoke(s.token("acme")) // which succeeds once the list is saved
+	s.awaitSaved()
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+	s.wantRows("acme", 0)
+	err := harness.Client{URL: s.node().URL, Token: ended}.Admin(http.MethodGet, "/v1/databases", nil, nil)
+	if harness.Status(err) != http.StatusUnauthorized {
+		t.Errorf("a token that the rescue had ended: %v", err)
+	}
 }

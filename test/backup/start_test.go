@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // It is not parallel, since it changes the environment in which a node starts.
@@ -131,16 +129,7 @@ func TestAnArchiveThatWasDeletedFromADirectoryCanBeLeft(t *testing.T) {
 	s.want(0, "Saving to", "backup start --discard-unsaved", s.bucket.URL)
 	s.awaitSaved()
 	s.wantExport("acme", 0)
-
-	var warned error
-	if out := s.want(0, "", "db revoke acme"); strings.Contains(out, "former archive") {
-		if warned = errors.New(out); !strings.Contains(out, "if it was deleted") {
-			t.Errorf("it does not say what to do: %s", out)
-		}
-	}
-	knownbug.Expect(t, "deleted-directory-archive-is-never-forgotten", warned)
-	s.must(os.Mkdir(deleted, 0o700))
-	if out := s.want(0, "", "db revoke acme"); strings.Contains(out, "former archive") {
+	if out := s.want(0, "", "db revoke acme"); strings.Contains(out, "archive") {
 		t.Error(out)
 	}
 }

@@ -71,9 +71,9 @@ func TestADryRunCountsTheWritesBeforeAnUndelete(t *testing.T) {
 		s.must(s.node().Delete("acme"))
 		s.want(0, "Undeleted", "db undelete acme")
 	}
-	var answer struct{ Commits int }
+	var answer struct{ Batches int }
 	s.must(s.node().Admin(http.MethodPost, "/v1/databases/acme/restore", map[string]any{"at": at, "dry_run": true}, &answer))
-	if answer.Commits < writes || answer.Commits >= 2*writes {
-		t.Errorf("it counts %d of %d", answer.Commits, writes)
+	if answer.Batches < writes || answer.Batches >= 2*writes {
+		t.Errorf("it counts %d of %d", answer.Batches, writes)
 	}
 }

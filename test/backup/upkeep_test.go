@@ -28,7 +28,7 @@ func TestAnErasureLeavesNothingAndSparesTheNeighbours(t *testing.T) {
 		s.awaitSaved()
 	}
 	before := now()
-	s.want(0, "Erased acme", "db erase acme --yes")
+	s.want(0, "Not erased, so its rows may remain in:\n  - the nodes' logs", "db erase acme --yes")
 	s.awaitSaved()
 	s.want(0, "Erased acme", "db erase acme --yes")
 	s.want(1, "not found", "db erase acne --yes")

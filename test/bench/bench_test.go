@@ -56,10 +56,10 @@ func TestSecureRunsOnKeptData(t *testing.T) {
 	}
 }
 
-func TestARunWithBackup(t *testing.T) {
+func TestARunWithBackupThroughTheGoClient(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	if err := flotilla(t, monthEnd+"--nodes 3 --backup --duration 2s --dir %s --seeds %[1]s --out %[1]s/report", dir); err != nil {
+	if err := flotilla(t, monthEnd+"--nodes 3 --backup --route client --duration 2s --dir %s --seeds %[1]s --out %[1]s/report", dir); err != nil {
 		t.Fatal(err)
 	}
 	wantAudited(t, filepath.Join(dir, "report"))

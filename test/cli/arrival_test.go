@@ -62,7 +62,7 @@ func TestADatabaseThatWasImportedFirstIsLeftAlone(t *testing.T) {
 	gap := filepath.Join(t.TempDir(), "gap.db")
 	o.want(0, line("db export acme", gap))
 	stock(t, gap, "DELETE FROM libsql_flotilla_migrations WHERE name = '1_entries'")
-	o.want(0, line("db import gap", gap), "the later 2_cents")
+	o.want(3, line("db import gap", gap), "the later 2_cents")
 }
 
 func TestAnImportIsStillLeftAloneAfterAnExport(t *testing.T) {

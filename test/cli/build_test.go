@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -23,6 +24,13 @@ func TestABuildWithoutTagsRunsDevAndRefusesToServe(t *testing.T) {
 	if _, missing := os.Stat(data); err == nil || missing == nil || !strings.Contains(string(out), "make build") {
 		t.Errorf("serve: %v: %s", err, out)
 	}
+	makefile, err := os.ReadFile("../../Makefile")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if tags := regexp.MustCompile(`(?m)^TAGS *= (\S+)`).FindSubmatch(makefile)[1]; !strings.Contains(string(out), "-tags "+string(tags)) {
+		t.Errorf("serve does not name the Makefile's tags, %s: %s", tags, out)
+	}
 
 	dev := exec.Command(binary, "dev", "--nodes", "1", "--port", "0")
 	output, err := dev.StdoutPipe()
@@ -38,7 +46,7 @@ func TestABuildWithoutTagsRunsDevAndRefusesToServe(t *testing.T) {
 			_ = dev.Process.Signal(os.Interrupt) // or it has ended, which Wait reports
 		}
 	}
-	if err := dev.Wait(); err != nil || !strings.Contains(said, "lacks FTS5 and the mathematical functions") ||
+	if err := dev.Wait(); err != nil || !strings.Contains(said, "(FTS5, the mathematical functions, dbstat)") ||
 		!strings.Contains(said, "The cluster is up") {
 		t.Errorf("dev: %v: %s", err, said)
 	}

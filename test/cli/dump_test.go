@@ -59,9 +59,11 @@ func TestDumpsImport(t *testing.T) {
 	windows := strings.ReplaceAll(python, "\n", "\r\n")
 	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
 	must(t, err)
-	loadBooks("current", current)
+	load("current", current, 1, "--accept-new-rowids")
+	o.want(0, line("db import --accept-new-rowids current", filepath.Join(dir, "dump")), "Imported")
+	expect("current", readBooks, dumpedBooks)
 	expect("current", "SELECT text || b FROM memos('late'), spans WHERE a > 1", "paid late3.0")
-	load("current", current, 0, "already holds")
+	o.want(0, line("db import --accept-new-rowids current", filepath.Join(dir, "dump")), "already holds")
 	loadBooks("python", python)
 	loadBooks("notepad", "\ufeff-- books\r\n"+windows)
 	loadBooks("powershell", wide)
@@ -77,7 +79,7 @@ func TestDumpsImport(t *testing.T) {
 	own, err := exec.Command("sqlite3", exported, ".dump").Output()
 	must(t, err)
 	loadBooks("own", string(own))
-	loadBooks("recovered", ".dbconfig defensive off\n"+current)
+	loadBooks("recovered", ".dbconfig defensive off\n"+python)
 	load("schema", "BEGIN; CREATE TABLE t (a INTEGER PRIMARY KEY AUTOINCREMENT);\nCREATE TABLE sqlite_sequence(name,seq);\n"+
 		"CREATE TABLE sqlite_stat1(tbl,idx,stat);\nCOMMIT;", 0, "Imported")
 
@@ -111,7 +113,7 @@ func TestDumpsLoadThroughSQL(t *testing.T) {
 	load := func(name, dump, query, want string) {
 		t.Helper()
 		must(t, n.Create(name, nil))
-		o.pipe(dump, 0, line("sql", name))
+		o.pipe(dump, 0, line("sql --accept-new-rowids", name))
 		o.want(0, line("sql", name, query), want)
 	}
 	sqlite3 := func(args ...string) string {
@@ -199,7 +201,7 @@ func TestAPipedDumpLoadsWhollyOrNotAtAll(t *testing.T) {
 		CREATE TABLE page_content AS SELECT 'kept' AS a;
 		CREATE VIRTUAL TABLE old USING fts3(body); CREATE TABLE old_docsize AS SELECT 'too' AS b;
 		CREATE VIRTUAL TABLE notes USING fts5(note -- , content='docs'
-		); INSERT INTO notes VALUES ('due')`), 0, line("sql whole"))
+		); INSERT INTO notes VALUES ('due')`), 0, line("sql whole --accept-new-rowids"))
 	o.want(0, line("sql whole", `SELECT concat_ws(' ', body, a, b, note, (SELECT count(*) FROM child))
 		FROM page('rent'), page_content, old_docsize, notes('due')`), "rent kept too due 20002")
 }
@@ -242,4 +244,76 @@ func TestAnExportWithoutItsLastPageIsRefused(t *testing.T) {
 		must(t, exec.Command("sqlite3", file, fmt.Sprintf(command, copied)).Run())
 		o.want(0, line("db import", name, copied))
 	}
+}
+
+func TestNoDumpsTextIsGarbled(t *testing.T) {
+	t.Parallel()
+	n, dir := harness.Start(t, harness.Options{}).Nodes[0], t.TempDir()
+	o, file := operator{t, n}, filepath.Join(dir, "dump")
+	const notes = "BEGIN TRANSACTION;\nCREATE TABLE notes (body);\nINSERT INTO notes VALUES('%s');\nINSERT INTO notes VALUES('%s');\nCOMMIT;\n"
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(fmt.Sprintf(notes, "é", "a"))
+	must(t, err)
+	for name, c := range map[string]struct{ dump, says, stored string }{
+		"windows": {fmt.Sprintf(notes, "a", "\xe9"), "line 4 is not UTF-8. If", "61,E9"},
+		"stray":   {fmt.Sprintf(notes, "a\xff", "é"), "line 3 is not UTF-8, but", "61FF,C3A9"},
+		"marked":  {"\ufeff" + fmt.Sprintf(notes, "é", "a\xff"), "line 4 is not UTF-8, but", "C3A9,61FF"},
+		"comment": {"-- caf\xe9\n" + fmt.Sprintf(notes, "é", "a"), "", "C3A9,61"},
+		"wide":    {wide, "", "C3A9,61"},
+	} {
+		write(t, dir, "dump", c.dump)
+		must(t, n.Create(name+"-piped", nil))
+		flag := ""
+		if c.says != "" {
+			o.want(1, line("db import", name, file), c.says, "--keep-bytes")
+			o.pipe(c.dump, 1, line("sql", name+"-piped"), c.says, "--keep-bytes")
+			flag = " --keep-bytes"
+		}
+		o.want(0, line("db import"+flag, name, file))
+		o.pipe(c.dump, 0, line("sql"+flag, name+"-piped"))
+		for _, name := range []string{name, name + "-piped"} {
+			o.want(0, line("sql", name, "SELECT group_concat(hex(body)) || '.' FROM notes"), c.stored+".")
+		}
+	}
+	o.pipe(fmt.Sprintf(notes, "a\xff", "b"), 1, line("sql stray --keep-bytes"), "nothing of the dump was loaded", "notes exists")
+	o.pipe("SELECT 'a\xff'", 1, line("sql stray --keep-bytes"), "line 1 is not UTF-8", "CAST")
+	o.pipe("\x1f\x8b\x08\xff", 1, line("sql stray"), "gunzip")
+}
+
+func TestADumpWhoseIndexMayHaveLostRowidsNeedsAFlag(t *testing.T) {
+	t.Parallel()
+	n, dir := harness.Start(t, harness.Options{}).Nodes[0], t.TempDir()
+	const notes = `CREATE TABLE notes (ref TEXT PRIMARY KEY, memo);
+		INSERT INTO notes (rowid, ref, memo) VALUES (2, 'b', 'rent'), (3, 'c', 'salary');
+		CREATE VIRTUAL TABLE search USING fts5(note UNINDEXED, memo); INSERT INTO search SELECT rowid, memo FROM notes`
+	kept, err := exec.Command("sqlite3", ":memory:", notes, ".dump --preserve-rowids").Output()
+	must(t, err)
+	o, file := operator{t, n}, filepath.Join(dir, "dump")
+	for name, c := range map[string]struct{ dump, flag, finds string }{
+		"plain": {dumpOf(t, notes), " --accept-new-rowids", "salary"}, "kept": {string(kept), "", "rent"},
+	} {
+		write(t, dir, "dump", c.dump)
+		must(t, n.Create(name+"-piped", nil))
+		if c.flag != "" {
+			o.want(1, line("db import", name, file), "--preserve-rowids", c.flag)
+			o.pipe(c.dump, 1, line("sql", name+"-piped"), "--preserve-rowids", c.flag)
+		}
+		o.want(0, line("db import"+c.flag, name, file))
+		o.pipe(c.dump, 0, line("sql"+c.flag, name+"-piped"))
+		for _, name := range []string{name, name + "-piped"} {
+			o.want(0, line("sql", name, "SELECT notes.memo FROM search('rent') JOIN notes ON notes.rowid = note"), c.finds)
+		}
+	}
+}
+
+func TestAPipedDumpMayDropWhatItCreates(t *testing.T) {
+	t.Parallel()
+	o := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
+	o.want(0, line("db create acme"))
+	o.pipe(`BEGIN TRANSACTION;
+		DROP TABLE IF EXISTS "books"; CREATE TABLE IF NOT EXISTS "books" (writer REFERENCES writers);
+		DROP TABLE IF EXISTS "writers"; CREATE TABLE IF NOT EXISTS "writers" (id INTEGER PRIMARY KEY);
+		INSERT INTO books VALUES (41); INSERT INTO writers VALUES (41); COMMIT;`, 0, line("sql acme"))
+	o.want(0, line("sql acme", "SELECT id + 1 FROM books JOIN writers ON writer = id"), "42")
+	o.pipe(`BEGIN TRANSACTION; DROP TABLE IF EXISTS main."Books"; CREATE TABLE shelves (a); COMMIT;`, 0, line("sql acme"))
+	o.want(1, line("sql acme", "SELECT * FROM books"), "no such table")
 }

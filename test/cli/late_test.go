@@ -209,7 +209,7 @@ func TestLateMigrationsAndTheirCommands(t *testing.T) {
 	b.want(3, line("migrate --resume"))
 	skip = b.delay("migrate --skip acme")
 	b.want(0, line("db delete acme --yes"))
-	b.want(0, line("db create acme"), "failed migration")
+	b.want(3, line("db create acme"), "failed migration")
 	skip(nameHasPassedOn)
 }
 

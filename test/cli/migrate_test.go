@@ -48,7 +48,7 @@ func TestMigrationsPauseFailAndRecover(t *testing.T) {
 	o.want(3, migrate("--resume"), "3_three done 11 1 12")
 	o.want(0, line("db delete firm002 --yes"))
 	o.want(0, line("migrate"), "3_three done 11 0 11")
-	o.want(0, line("db create empty"), "Warning: empty failed migration 1_memo", "Created")
+	o.want(3, line("db create empty"), "exists, but has failed migration 1_memo")
 }
 
 // wantEverywhere requires that a query gives one row with one value on each of count databases.

@@ -69,7 +69,7 @@ func TestAnImportRepeatsNoMigration(t *testing.T) {
 	o.want(0, line("db import b --applied-through 001_tables.sql", file), "Ran migration 002_cents")
 	o.want(0, line("db import c --json --applied-through none", file), `"001_tables": 1, "002_cents": 1`)
 	o.want(0, line("db import --applied-through 2", files), "Imported 1 database")
-	o.want(0, line("db import", early), "left alone")
+	o.want(3, line("db import", early), "left alone")
 
 	content, err := os.ReadFile(file)
 	must(t, err)
@@ -122,7 +122,7 @@ func TestMigrateLeavesAloneWhatAnotherToolHasMigrated(t *testing.T) {
 	// Its export's manifest does not make it known either.
 	backup := filepath.Join(t.TempDir(), "backup")
 	o.want(0, line("db export --all", backup))
-	o.want(0, line("db import copy", filepath.Join(backup, "firm0.db")), "left alone")
+	o.want(3, line("db import copy", filepath.Join(backup, "firm0.db")), "left alone")
 	want["copy"] = "25000\n"
 
 	write(t, dir, "003_fee.sql", "UPDATE invoices SET amount = amount + 1")

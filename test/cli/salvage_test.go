@@ -178,5 +178,5 @@ func TestSalvageAsDocumented(t *testing.T) {
 	found := filepath.Join(dir, "without", "found.db")
 	must(t, os.Rename(filepath.Join(one, "empty.db"), found))
 	fresh.want(1, line("db import found", found), "nothing was imported", "add --incomplete")
-	fresh.want(0, line("db import --incomplete", filepath.Dir(found)), "Imported 1 database")
+	fresh.want(3, line("db import --incomplete", filepath.Dir(found)), "Imported 1 database", "failed migration 1_bad")
 }

@@ -1,10 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,8 +59,9 @@ func (term terminal) paste(text, reply string) {
 }
 
 func TestTheShellRunsWhatItWasGivenAndSaysWhatItDid(t *testing.T) {
+	t.Parallel() // it mostly waits
 	n := harness.Start(t, harness.Options{}).Nodes[0]
-	o, proxy := operator{t, n}, newLossyProxy(t, n)
+	o := operator{t, n}
 	o.want(0, line("db create d"))
 	o.want(0, line("sql d", "CREATE TABLE t (v)"))
 	wantRows := func(want string) {
@@ -73,16 +78,27 @@ func TestTheShellRunsWhatItWasGivenAndSaysWhatItDid(t *testing.T) {
 	wantRows("")
 
 	script := insert("1") + "BEGIN;\n" + insert("2") + "COMMIT;\n" + insert("3")
-	for _, c := range []struct {
-		lose       int
-		says, rows string
-	}{
-		{1, "Perhaps committed, perhaps not: 1 statement, on line 1. Not run: 4", "1"},
-		{4, "Done: 1 statement, on line 1. Perhaps committed, perhaps not: 3 statements", "1,2"},
-		{3, "Rolled back: 2 statements, on lines 2 to 3. Not run: 2 statements", "1"},
+	var seen sync.Map
+	lossy := proxyTo(t, n, func(forward http.Handler, w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		// Each call loses its first answer, but for the one step of a transaction, which cannot be repeated.
+		if _, repeat := seen.LoadOrStore(string(body), true); repeat || bytes.Contains(body, []byte("(2)")) {
+			forward.ServeHTTP(w, r)
+			return
+		}
+		forward.ServeHTTP(httptest.NewRecorder(), r)
+		panic(http.ErrAbortHandler)
+	})
+	o.pipe(script, 0, line("sql d --url", lossy))
+	wantRows("1,2,3")
+	deaf := proxyTo(t, n, misdeliver)
+	for _, c := range []struct{ unanswered, says, rows string }{
+		{"(1)", "Perhaps committed, perhaps not: 1 statement, on line 1. Not run: 4", "1"},
+		{"(2)", "Rolled back: 2 statements, on lines 2 to 3. Not run: 2 statements", "1"},
+		{"COMMIT", "Done: 1 statement, on line 1. Perhaps committed, perhaps not: 3 statements", "1,2"},
 	} {
-		proxy.loseAnswer(c.lose)
-		o.pipe(script, 4, line("sql d --url", proxy.URL), c.says)
+		o.pipe(strings.Replace(script, c.unanswered, c.unanswered+" /*unanswered*/", 1), 4, line("sql d --url", deaf), c.says)
 		wantRows(c.rows)
 	}
 
@@ -101,12 +117,11 @@ func TestTheShellRunsWhatItWasGivenAndSaysWhatItDid(t *testing.T) {
 	o.pipe(insert("1")+"INSERT"+twice, 1, line("sql d"), "t.rowid Done: 1")
 	wantRows("1")
 
-	term := openShell(t, proxy.URL, "d", 200)
+	term := openShell(t, deaf, "d", 200)
 	term.paste("INSERT INTO t VALUES ('rent\tMay'), (100 -\t-5\r);\r", "2 rows changed")
 	wantRows("rent\tMay,105")
 	term.paste(insert("'M\xfcller'"), "not UTF-8")
-	proxy.loseAnswer(1)
-	term.paste("BEGIN TRANSACTION READONLY;\r"+insert("1"), "did not begin")
+	term.paste("BEGIN TRANSACTION READONLY /*refused*/;\r"+insert("1"), "did not begin")
 	term.paste("ROLLBACK;\r"+insert("2"), "1 row changed")
 	wantRows("2")
 }

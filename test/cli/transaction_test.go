@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -27,7 +28,7 @@ func misdeliver(forward http.Handler, w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	case bytes.Contains(body, []byte("/*refused*/")):
 		w.WriteHeader(http.StatusServiceUnavailable)
-		fmt.Fprint(w, `{"code":"NOT_APPLIED","message":"NOT_APPLIED: busy"}`)
+		fmt.Fprint(w, `{"code":"NOT_APPLIED","message":"NOT_APPLIED: busy","error":"NOT_APPLIED: busy"}`)
 	case bytes.Contains(body, []byte("/*leaderless*/")):
 		w.Header().Set("Content-Type", "application/json")
 		w.Write(database.Failure(database.Call{Body: body}, "NOT_APPLIED", "no leader"))
@@ -44,7 +45,7 @@ func TestNoPartOfATransactionIsCommitted(t *testing.T) {
 	proxy := proxyTo(t, o.node, misdeliver)
 	clients := map[string]func([]string) []string{
 		"shell": func(statements []string) (answers []string) {
-			c, err := client.New(proxy, client.Options{})
+			c, err := client.New(proxy, client.Options{RetryFor: 50 * time.Millisecond})
 			must(t, err)
 			stream := c.Stream("acme")
 			for _, sql := range statements {
@@ -63,29 +64,30 @@ func TestNoPartOfATransactionIsCommitted(t *testing.T) {
 			return strings.Split(string(out), "\n")
 		},
 	}
-	// Each step is a statement and part of its answer. ADD inserts a row.
-	const unknown, lost = "OUTCOME_UNKNOWN", "ot run"
+	// Each step is a statement and part of its answer. ADD inserts a row. Where the clients differ, the console's comes before a bar.
+	// The shell never commits a transaction that it has given up, so only a COMMIT leaves it in doubt.
+	const unknown, lost, unanswered = "OUTCOME_UNKNOWN", "ot run", "OUTCOME_UNKNOWN|transaction is lost"
 	for _, c := range []struct {
 		rows  int
 		steps []string
 	}{
-		{1, []string{"BEGIN", "ok", "ADD", "ok", "ADD /*undelivered*/", unknown, "ADD", lost,
+		{1, []string{"BEGIN", "ok", "ADD", "ok", "ADD /*undelivered*/", unanswered, "ADD", lost,
 			"COMMIT", lost, "ROLLBACK", "ok", "ADD", "ok"}},
-		{0, []string{"BEGIN", "ok", "ADD /*unanswered*/", unknown, "END", lost, "ROLLBACK", "ok"}},
+		{0, []string{"BEGIN", "ok", "ADD /*unanswered*/", unanswered, "END", lost, "ROLLBACK", "ok"}},
 		{0, []string{"BEGIN", "ok", "ADD", "ok", "ADD /*refused*/", "NOT_APPLIED", "COMMIT", lost,
 			"ROLLBACK", "ok"}},
-		{0, []string{"BEGIN", "ok", "ADD", "ok", "SAVEPOINT s", "ok", "ADD /*undelivered*/", unknown,
-			"ROLLBACK TO s", "ok", "COMMIT", lost, "ROLLBACK", "ok"}},
-		{0, []string{"BEGIN", "ok", "ADD", "ok", "ROLLBACK /*undelivered*/", unknown, "COMMIT", lost,
-			"ROLLBACK", "ok"}},
+		{0, []string{"BEGIN", "ok", "ADD", "ok", "SAVEPOINT s", "ok", "ADD /*undelivered*/", unanswered,
+			"ROLLBACK TO s", "ok|" + lost, "COMMIT", lost, "ROLLBACK", "ok"}},
+		{0, []string{"BEGIN", "ok", "ADD", "ok", "ROLLBACK /*undelivered*/", unknown + "|ok",
+			"COMMIT", lost + "|no transaction", "ROLLBACK", "ok|no transaction"}},
 		{1, []string{"BEGIN", "ok", "ADD", "ok", "COMMIT /*unanswered*/", unknown,
 			"COMMIT /*refused*/", unknown, "COMMIT", "ok"}},
 		{1, []string{"BEGIN", "ok", "ADD", "ok", "COMMIT /*undelivered*/", unknown, "ADD", lost,
 			"COMMIT", "ok"}},
 		{1, []string{"BEGIN", "ok", "ADD", "ok", "COMMIT /*unanswered*/", unknown,
-			"ROLLBACK /*leaderless*/", unknown, "SELECT 1", lost, "COMMIT", "ok"}},
+			"ROLLBACK /*leaderless*/", unknown, "SELECT 1", lost + "|ok", "COMMIT", "ok|no transaction"}},
 		{1, []string{"SAVEPOINT s", "ok", "ADD", "ok", "RELEASE s /*unanswered*/", unknown,
-			"ROLLBACK", "TRANSACTION_COMMITTED", "SELECT 1", "ok"}},
+			"ROLLBACK", "TRANSACTION_COMMITTED|" + unknown, "SELECT 1", "ok"}},
 		{1, []string{"BEGIN", "ok", "ADD", "ok", "SELECT nothing", "SQL", "COMMIT", "ok"}},
 	} {
 		var statements []string
@@ -95,7 +97,11 @@ func TestNoPartOfATransactionIsCommitted(t *testing.T) {
 		for name, run := range clients {
 			answers := run(statements)
 			for i := range statements {
-				if want := c.steps[2*i+1]; !strings.Contains(answers[i], want) {
+				want, ofShell, differ := strings.Cut(c.steps[2*i+1], "|")
+				if differ && name == "shell" {
+					want = ofShell
+				}
+				if !strings.Contains(answers[i], want) {
 					t.Errorf("%s, step %d of %q: got %q, want %q", name, i, statements, answers[i], want)
 				}
 			}

@@ -30,8 +30,11 @@ func TestJavaScript(t *testing.T) {
 	}
 }
 
-// install runs `npm ci` unless the packages are newer than their lock file.
+// install builds our own client, and runs `npm ci` unless the packages are newer than their lock file.
 func install(t *testing.T, dir string) {
+	if output, err := exec.CommandContext(t.Context(), "../../scripts/build-js-client.sh").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
 	lock, err := os.Stat(filepath.Join(dir, "package-lock.json"))
 	if err != nil {
 		t.Fatal(err)

@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/knownbug"
@@ -165,41 +164,6 @@ func TestGoRunsNothingOutsideTheTransactionOfItsPool(t *testing.T) {
 	knownbug.Expect(t, "go-pool-parts-a-statement-from-its-begin", broken)
 }
 
-// The proxy's redirect stands for HTTP/2's REFUSED_STREAM: after either, Go sends the same call again, unknown to its driver.
-func TestGoWritesOnceBehindAProxyThatHasItRepeatACall(t *testing.T) {
-	c := startCluster(t)
-	target, err := url.Parse(c.url)
-	check(t, err)
-	nodes := httputil.NewSingleHostReverseProxy(target)
-	var armed atomic.Bool
-	nodes.ModifyResponse = func(r *http.Response) error {
-		if r.StatusCode == http.StatusOK && r.Request.Header.Get("Writes") != "" && armed.Swap(false) {
-			r.StatusCode = http.StatusTemporaryRedirect
-			r.Header.Set("Location", r.Request.URL.RequestURI())
-		}
-		return nil
-	}
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("INSERT")) {
-			r.Header.Set("Writes", "yes")
-		}
-		nodes.ServeHTTP(w, r)
-	}))
-	t.Cleanup(proxy.Close)
-	c.url = proxy.URL
-	db := open(t, c, "acme")
-	var broken error
-	for try := 0; try < 5 && broken == nil; try++ { // a slow machine can cost one its leader
-		ref := fmt.Sprint("try ", try)
-		armed.Store(true)
-		if _, err := db.Exec("INSERT INTO lines VALUES (?, 1)", ref); err == nil && countLines(t, db)[ref] > 1 {
-			broken = errors.New("one Exec wrote two lines")
-		}
-	}
-	knownbug.Expect(t, "go-repeats-what-a-proxy-calls-unprocessed", broken)
-}
-
 func TestAWriteThatThrowsForALargeIntegerIsNotCommitted(t *testing.T) {
 	const script = `
 import { createClient } from "@libsql/client";
@@ -221,4 +185,43 @@ await createClient({ url: process.argv[1], authToken: process.argv[2] })
 		broken = errors.New("it was committed")
 	}
 	knownbug.Expect(t, "large-integer-throws-after-its-commit", broken)
+}
+
+// In @libsql/client, migrate() would keep the note, and batch() delete it.
+func TestTheServerlessClientsMigrateKeepsTheChildrenOfADeletedRow(t *testing.T) {
+	const script = `
+import { createClient } from "@tursodatabase/serverless/compat";
+const connect = () => createClient({ url: process.argv[1], authToken: process.argv[2] });
+await connect().executeMultiple("CREATE TABLE IF NOT EXISTS entries (id INTEGER PRIMARY KEY);" +
+  "CREATE TABLE IF NOT EXISTS notes (entry REFERENCES entries ON DELETE CASCADE);" +
+  "INSERT OR IGNORE INTO entries VALUES (1); INSERT INTO notes VALUES (1)");
+await connect().migrate(["DELETE FROM entries"]);
+console.log((await connect().execute("SELECT * FROM notes")).rows.length);
+await connect().batch(["DELETE FROM entries"], "write");`
+	install(t, "js")
+	c := startCluster(t)
+	open(t, c, "acme")
+	target, err := url.Parse(c.url)
+	check(t, err)
+	seen := &recorder{next: httputil.NewSingleHostReverseProxy(target)}
+	proxy := httptest.NewServer(seen)
+	t.Cleanup(proxy.Close)
+
+	var output []byte
+	c.Eventually("both deletions succeed", func() (err error) {
+		node := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", script, proxy.URL+"/db/acme", c.token("acme", false))
+		node.Dir = "js"
+		if output, err = node.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+	if calls := seen.last(3); calls[0] != calls[2] {
+		t.Errorf("a node could tell the two apart:\n%s\n%s", calls[0], calls[2])
+	}
+	var broken error
+	if string(output) == "0\n" {
+		broken = errors.New("the note was deleted")
+	}
+	knownbug.Expect(t, "serverless-migrate-cascades-from-a-deleted-row", broken)
 }

@@ -7,24 +7,23 @@ import (
 	"net/url"
 	"os/exec"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
-// staleScript reads after the end of its read-only transaction was lost, and after another connection's write.
+// staleScript reads after the end of its read-only transaction would have been lost, and after another connection's write.
 const staleScript = `
 import assert from "node:assert/strict";
 import Database from "libsql";
 const [db, other] = [1, 2].map(() => new Database(process.argv[1], { authToken: process.argv[2] }));
 const count = () => db.prepare("SELECT count(*) AS n FROM lines").get().n;
-db.exec("BEGIN TRANSACTION READONLY");
+try {
+  db.exec("BEGIN TRANSACTION READONLY");
+} catch (error) {
+  assert.match(error.message, /transactions=yes/);
+}
 const before = count();
-assert.equal(count(), before);
 assert.throws(() => db.exec("COMMIT"));
 other.exec("INSERT INTO lines VALUES ('a', 1)");
-if (count() === before) console.log("stale");
-db.exec("ROLLBACK");
-assert.equal(count(), before + 1);`
+if (count() === before) console.log("stale");`
 
 func TestTheNativeClientReadsNothingStaleAfterALostCommit(t *testing.T) {
 	install(t, "js")
@@ -44,9 +43,7 @@ func TestTheNativeClientReadsNothingStaleAfterALostCommit(t *testing.T) {
 		}
 		return nil
 	})
-	var broken error
 	if len(output) > 0 {
-		broken = fmt.Errorf("the read was %s", output)
+		t.Errorf("the read was %s", output)
 	}
-	knownbug.Expect(t, "native-client-stays-in-its-transaction", broken)
 }

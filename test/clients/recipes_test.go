@@ -36,6 +36,9 @@ func TestRecipes(t *testing.T) {
 		t.Run(strings.Fields(recipe)[0], func(t *testing.T) {
 			t.Parallel()
 			c, dir := harness.Start(t, harness.Options{Secure: true}), t.TempDir()
+			ours := filepath.Join(dir, "../node_modules/@flotilla-db") // where Node.js looks next
+			check(t, os.MkdirAll(ours, 0o700))
+			check(t, os.Symlink(filepath.Join(js, "../../../clients/js"), filepath.Join(ours, "client")))
 			check(t, os.Symlink(filepath.Join(js, "node_modules"), filepath.Join(dir, "node_modules")))
 			check(t, os.Symlink(harness.Command(t).Path, filepath.Join(dir, "flotilla")))
 			env := append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH"), "JS="+js,

@@ -89,7 +89,7 @@ func TestARunawayTenantIsFoundAndStoppedInTheConsole(t *testing.T) {
 
 	p.click("#suspend")
 	p.sees("#suspension", "Suspended")
-	if _, err := tenant.Exec("bolt", "SELECT 1"); !harness.Refused(err) {
+	if _, err := tenant.Exec("bolt", "SELECT 1"); harness.Code(err) != "DATABASE_SUSPENDED" {
 		t.Errorf("a suspended database answered %v", err)
 	}
 	p.click("#resume")

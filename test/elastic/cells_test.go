@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/feeds"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -116,7 +117,7 @@ func TestACellStandsAlone(t *testing.T) {
 	f.must(f.any().Delete("acme"))
 
 	f.must(f.any().Admin(http.MethodPost, "/v1/migrations",
-		map[string]string{"name": "1", "sql": "ALTER TABLE rows ADD note"}, nil))
+		map[string]string{"name": "1", "sql": "CREATE TABLE IF NOT EXISTS rows (n); ALTER TABLE rows ADD note"}, nil))
 	f.Eventually("both cells have the migration", func() error {
 		return forEach(f.databases, func(name string) error {
 			_, err := f.any().Exec(name, "SELECT note FROM rows")
@@ -124,6 +125,7 @@ func TestACellStandsAlone(t *testing.T) {
 		})
 	})
 
+	f.Eventually("the feed is on", func() error { return f.any().Admin(http.MethodPut, "/v1/feed", nil, nil) })
 	harness.Kill(doomed...)
 	fresh := safe[0]
 	fresh.Kill()
@@ -150,6 +152,21 @@ func TestACellStandsAlone(t *testing.T) {
 		t.Errorf("with %d databases in reach, the list is %+v", len(served), page)
 	}
 	f.must(f.command(fresh, "db list", 3, served[0], fmt.Sprint("cells ", page.MissingCells)))
+
+	f.Eventually("a consumer learns of its cell's databases, and that the other cell is silent", func() error {
+		var listed feeds.Changes
+		err := fresh.Admin(http.MethodGet, "/v1/feed/changed", nil, &listed)
+		if err != nil || len(listed.Databases) != len(served) || fmt.Sprint(listed.SilentCells) != fmt.Sprint(page.MissingCells) {
+			return fmt.Errorf("it gets %+v: %v", listed, err)
+		}
+		return forEach(served, func(name string) error {
+			var read struct{ On bool }
+			if err := fresh.Admin(http.MethodGet, "/db/"+name+"/changes", nil, &read); err != nil || !read.On {
+				return fmt.Errorf("the feed of %s is off: %v", name, err)
+			}
+			return nil
+		})
+	})
 }
 
 func TestHAProxySendsEachCallToItsCell(t *testing.T) {

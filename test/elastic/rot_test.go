@@ -15,9 +15,7 @@ func TestRescueSendsADatabaseWithNoSoundReplicaToSalvage(t *testing.T) {
 	f := startFleet(t, harness.Options{Nodes: 3}, 1)
 	name := f.databases[0]
 	f.audit()
-	for _, n := range f.Nodes {
-		n.Stop()
-	}
+	harness.Stop(f.Nodes...)
 	for _, n := range f.Nodes {
 		f.rot(n, name)
 		n.Start()

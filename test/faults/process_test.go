@@ -20,8 +20,11 @@ func TestKillAndPause(t *testing.T) {
 	tr.finish()
 }
 
-func TestKillAll(t *testing.T) {
-	tr := start(t, harness.Options{Nodes: 5, Secure: true})
+func TestKillAll(t *testing.T)          { killAllAndMost(t, trustDisks) }
+func TestKillAllByDefault(t *testing.T) { killAllAndMost(t) }
+
+func killAllAndMost(t *testing.T, flags ...string) {
+	tr := start(t, harness.Options{Nodes: 5, Secure: true, Flags: flags})
 	for range 2 {
 		tr.killAll()
 		tr.killMajority()
@@ -80,6 +83,7 @@ func (tr *trial) killMajority() {
 	tr.linger(2 * time.Second)
 	survivor.Pause()
 	tr.restart(others...)
+	tr.confirmCellUnlessTrusted(others...)
 	tr.allWritable()
 	tr.interrogate(survivor, survivor.Resume)
 	tr.work()

@@ -71,3 +71,33 @@ func (tr *trial) takeAway(n *harness.Node) (bringBack func()) {
 	}
 	return func() { tr.restart(n) }
 }
+
+// Two nodes are down while the other three take a write. Of those, one dies and two are restored.
+func TestTwoRestoredImagesWaitForTheMachineThatKnew(t *testing.T) {
+	t.Parallel()
+	b := &notebook{Cluster: harness.Start(t, harness.Options{Nodes: 5, DiskSize: diskSize}), t: t}
+	file := makeFile(t, "CREATE TABLE t(x UNIQUE)")
+	b.Eventually("it is created", func() error { return b.Nodes[0].Create("notes", file) })
+	var homes []*harness.Node
+	b.Eventually("it is described", func() error {
+		d, err := b.Nodes[0].Describe("notes")
+		for _, r := range d.Replicas {
+			homes = append(homes, b.Node(r.Node))
+		}
+		return err
+	})
+	dead, old, stale, rest := homes[0], homes[1], homes[2], b.Others(homes...)
+	b.write(dead)
+	ofOld, ofKeeper := old.Snapshot(), rest[0].Snapshot()
+	harness.Kill(stale, rest[1])
+	b.write(dead)
+	harness.Kill(dead, old, rest[0])
+	old.RestoreSnapshot(ofOld)
+	rest[0].RestoreSnapshot(ofKeeper)
+	for _, n := range b.Others(dead) {
+		n.Start()
+	}
+	b.awaitWait(stale, old, "heard from "+dead.Name)
+	dead.Start()
+	b.Eventually("it is read", func() error { return b.read(stale) })
+}

@@ -24,16 +24,17 @@ func TestSoak(t *testing.T) {
 		}
 	}
 	for end := time.Now().Add(duration); time.Now().Before(end) && !t.Failed(); seed++ {
-		// The outer test returns only when its parallel child has ended.
+		// The outer test returns only when its parallel children have ended.
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Run("trial", func(t *testing.T) { soak(t, seed) })
+			t.Run("trial", func(t *testing.T) { soak(t, seed, trustDisks) })
+			t.Run("by default", func(t *testing.T) { soak(t, seed) })
 		})
 	}
 }
 
-func soak(t *testing.T, seed int64) {
+func soak(t *testing.T, seed int64, flags ...string) {
 	tr := start(t, harness.Options{
-		Nodes: 3 + int(seed%3), Secure: seed%2 == 0, Proxy: true, DiskSize: 4 * diskSize,
+		Nodes: 3 + int(seed%3), Secure: seed%2 == 0, Proxy: true, DiskSize: 4 * diskSize, Flags: flags,
 	})
 	faults := []func(){
 		tr.killLeader, tr.stopLeader, tr.pauseLeader, tr.killAll, tr.killMajority,

@@ -36,6 +36,8 @@ type trial struct {
 	rng     *rand.Rand // for the test's own goroutine
 	ledgers []*ledger
 	names   *names
+	// trusting says that the nodes run with trustDisks.
+	trusting bool
 
 	epoch    time.Time
 	ids      atomic.Int64
@@ -66,7 +68,7 @@ func start(t *testing.T, o harness.Options) *trial {
 	o.Flags = append(o.Flags, "--log-limit", fmt.Sprint(64<<20), "--key-lifetime", "1h")
 	tr := &trial{
 		Cluster: harness.Start(t, o), t: t, rng: rand.New(rand.NewPCG(seed.Sum64(), 0)),
-		epoch: time.Now(), counts: map[string]int{},
+		epoch: time.Now(), counts: map[string]int{}, trusting: slices.Contains(o.Flags, trustDisks),
 	}
 	tr.names = &names{trial: tr, template: makeFile(t, nameSchema), calls: map[string][]nameCall{}}
 	for i := range databases {

@@ -93,6 +93,32 @@ func awaitAppeal(c *harness.Cluster, n *harness.Node) {
 // and then is that operator.
 func (tr *trial) confirmAfterSilence(waiting ...*harness.Node) {
 	tr.t.Helper()
+	tr.requireSilence(waiting...)
+	for _, n := range waiting {
+		confirm(tr.t, n, n)
+	}
+}
+
+const trustDisks = "--trust-disks"
+
+// confirmCellUnlessTrusted is that for nodes which have started together, with the one command that status names.
+func (tr *trial) confirmCellUnlessTrusted(waiting ...*harness.Node) {
+	tr.t.Helper()
+	if tr.trusting && len(tr.Nodes) > 3 { // two of three wait under any rule
+		return
+	}
+	tr.requireSilence(waiting...)
+	via := waiting[0]
+	if out, _ := via.Command(tr.t, "status").CombinedOutput(); !strings.Contains(string(out), "flotilla node confirm --all") {
+		tr.t.Fatalf("status does not name the command:\n%s", out)
+	}
+	if out, err := via.Command(tr.t, "node", "confirm", "--all").CombinedOutput(); err != nil {
+		tr.t.Fatalf("%v: %s", err, out)
+	}
+}
+
+func (tr *trial) requireSilence(waiting ...*harness.Node) {
+	tr.t.Helper()
 	posted := tr.posted.Load()
 	for _, n := range waiting {
 		awaitAppeal(tr.Cluster, n)
@@ -114,9 +140,6 @@ func (tr *trial) confirmAfterSilence(waiting ...*harness.Node) {
 		tr.violation("%d writes were acknowledged before any confirmation", more)
 	}
 	tr.note("confirming %v", waiting)
-	for _, n := range waiting {
-		confirm(tr.t, n, n)
-	}
 }
 
 func TestOldDiskWaitsForItsWitness(t *testing.T) {

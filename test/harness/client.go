@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -59,7 +60,18 @@ var connections = &http.Transport{MaxIdleConnsPerHost: 128, IdleConnTimeout: 10 
 
 // Admin sends a request. A body is nil, []byte, or a value to send as JSON; reply is nil, *[]byte,
 // or a value to decode into. Any status but 2xx is an *Error.
-func (c Client) Admin(method, path string, body, reply any) (err error) {
+// It proves the secret as the commands do: for a confirmation or a rescue, and if a node that is out of
+// touch asks for it.
+func (c Client) Admin(method, path string, body, reply any) error {
+	route, _, _ := strings.Cut(path, "?")
+	err := c.send(method, path, body, reply, strings.HasSuffix(route, "/confirm") || strings.HasSuffix(route, "/rescue"))
+	if Refused(err) && c.hasSecret() && strings.Contains(err.Error(), "FLOTILLA_SECRET_FILE") {
+		return c.send(method, path, body, reply, true)
+	}
+	return err
+}
+
+func (c Client) send(method, path string, body, reply any, proving bool) (err error) {
 	content, raw := body.([]byte)
 	if !raw && body != nil {
 		if content, err = json.Marshal(body); err != nil {
@@ -69,7 +81,7 @@ func (c Client) Admin(method, path string, body, reply any) (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(c.Timeout, time.Minute))
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, bytes.NewReader(content))
-	if err == nil {
+	if err == nil && proving {
 		err = c.prove(request)
 	}
 	if err != nil {

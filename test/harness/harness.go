@@ -244,7 +244,7 @@ var build = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("FLOTILLA_TEST_BINARY"); path != "" {
 		return path, nil
 	}
-	module, err := exec.Command("go", "env", "GOMOD").Output()
+	module, err := exec.Command("go", "list", "-m", "-f", "{{.GoMod}}", "github.com/flotilla-db/flotilla").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
 	}

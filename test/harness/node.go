@@ -179,6 +179,16 @@ func Kill(nodes ...*Node) { end(nodes, syscall.SIGKILL) }
 // Stop sends SIGTERM to some nodes at once, and requires that they exit 0.
 func Stop(nodes ...*Node) { end(nodes, syscall.SIGTERM) }
 
+// StopCluster runs `flotilla cluster stop` at a node, and returns what that prints and its exit code.
+func (c *Cluster) StopCluster(via *Node) (out string, code int) {
+	for _, n := range c.Nodes {
+		n.ExpectExit()
+	}
+	cmd := via.Command(c.t, "cluster", "stop")
+	printed, _ := cmd.CombinedOutput()
+	return string(printed), cmd.ProcessState.ExitCode()
+}
+
 func end(nodes []*Node, signal syscall.Signal) {
 	var ending []*Node
 	for _, n := range nodes {

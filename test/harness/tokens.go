@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"os/exec"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -31,9 +30,11 @@ func (c *Cluster) IssueToken(database string, flags ...string) (token string) {
 	return token
 }
 
-// prove does for a request what --secret-file does for `flotilla node confirm` and `flotilla db rescue`.
+func (c Client) hasSecret() bool { return c.secretFile != nil && *c.secretFile != "" }
+
+// prove does for a request what --secret-file does for a command.
 func (c Client) prove(r *http.Request) error {
-	if act := path.Base(r.URL.Path); act != "confirm" && act != "rescue" || c.secretFile == nil || *c.secretFile == "" {
+	if !c.hasSecret() {
 		return nil
 	}
 	secret, err := auth.LoadSecret(*c.secretFile)

@@ -2,8 +2,10 @@ package independent
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -66,10 +68,23 @@ type cluster struct {
 	all     []*node // the removed ones too
 }
 
+// claimSubnet returns the start of addresses that no other cluster has, not even one of another process.
+func claimSubnet(t *testing.T) string {
+	for {
+		subnet := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(250))
+		claim, err := net.Listen("tcp", subnet+"254:21069")
+		if err == nil {
+			t.Cleanup(func() { claim.Close() })
+			return subnet
+		} else if !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatal(err)
+		}
+	}
+}
+
 func startCluster(t *testing.T, binary, dir string, images bool, rec *record) *cluster {
 	c := &cluster{t: t, binary: binary, dir: dir, images: images, rec: rec,
-		subnet: fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(250)),
-		secret: filepath.Join(dir, "secret")}
+		subnet: claimSubnet(t), secret: filepath.Join(dir, "secret")}
 	c.net = newNetwork(c.pids)
 	t.Cleanup(c.destroy)
 	c.run(binary, "secret", c.secret)
@@ -345,6 +360,31 @@ func (c *cluster) confirm(nodes ...*node) {
 			c.t.Fatalf("VIOLATION confirming %s: %v: %s", n.name, err, out)
 		}
 	}
+}
+
+// trustDisks gives that flag to the nodes of the clusters that a test starts.
+func trustDisks(t *testing.T) {
+	was := *serveFlags
+	t.Cleanup(func() { *serveFlags = was })
+	*serveFlags += " --trust-disks"
+}
+
+func trustsDisks() bool { return strings.Contains(*serveFlags, "--trust-disks") }
+
+// confirmCellIfAsked is for nodes that may have started together without a disk. Unless they trust their own,
+// it does as status says until they are ready. A copy refuses that, and must be found out by its peers.
+func (c *cluster) confirmCellIfAsked(started ...*node) {
+	if trustsDisks() {
+		return
+	}
+	c.await("the nodes to go on", func() bool {
+		out, err := c.cli(started[0], "status").CombinedOutput()
+		if strings.Contains(string(out), "flotilla node confirm --all") {
+			c.rec.event("confirm", started)
+			_ = c.cli(started[0], "node", "confirm", "--all").Run()
+		}
+		return err == nil
+	})
 }
 
 func (c *cluster) token(args ...string) string {

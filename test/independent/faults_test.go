@@ -283,6 +283,7 @@ func (s *storm) wipeAnd(stop func(...*node), n []*node) {
 	s.start(n[0])
 	s.blink()
 	s.twice(stop, n)
+	s.confirmCellIfAsked(n...)
 }
 
 // temptToVote lets two nodes fall behind, and then leaves them alone with a third that forgot.
@@ -307,6 +308,7 @@ func (s *storm) temptToVote(n []*node, forget func(*node), restartStale func(...
 	s.hold()
 	s.hold()
 	s.start(current...)
+	s.confirmCellIfAsked(current...)
 }
 
 // runAlone lets a stopped node run for a while where it can reach nobody.

@@ -190,9 +190,17 @@ func (cl *client) checkPairWaits(t *testing.T) {
 	c.awaitPage("/healthz", others[0])
 	cl.expectSilence("acme", left...) // it may be restored, and have forgotten that it fenced them
 	c.start(others[1])
+	if !trustsDisks() {
+		cl.confirmAfterSilence("acme", others[:2]...)
+	}
 	cl.awaitWritesAt(left)
 	c.start(others[2])
 	c.settle()
+}
+
+func TestAPairWaitsWithTrustedDisks(t *testing.T) {
+	trustDisks(t)
+	quietCluster(t, "acme").checkPairWaits(t)
 }
 
 // checkConfirmedThird has only one of the three return, with an operator's word for its disk.

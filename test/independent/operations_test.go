@@ -44,7 +44,7 @@ func (cl *client) checkLimits(t *testing.T) {
 		{"", "SQL_STORE_TOO_MANY", texts},
 		{"", "400 ", slices.Repeat([]object{execute("")}, 200_001)},
 		{strings.Repeat("k", 256), "400 ", []object{execute("DELETE FROM t"), closeStream}},
-		{"open", "400 ", []object{execute("DELETE FROM t")}},
+		{"open", "400 ", []object{execute("DELETE FROM t"), execute("BEGIN")}},
 	} {
 		c := &call{DB: "acme"}
 		cl.pipeline(c, cl.cluster.admin, try.key, "", try.requests...)

@@ -42,6 +42,11 @@ var (
 
 func TestPromises(t *testing.T) { runCheck(t, *faultList, *length) }
 
+func TestPromisesWithTrustedDisks(t *testing.T) {
+	trustDisks(t)
+	runCheck(t, *faultList, *length)
+}
+
 func TestSoak(t *testing.T) {
 	length, err := time.ParseDuration(os.Getenv("FLOTILLA_SOAK"))
 	if err != nil {

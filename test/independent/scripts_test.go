@@ -28,6 +28,13 @@ const twinSchema = `
 
 var twinTables = []string{"#c", "#d", "#w", "#r", "#s", "#a", "#p"}
 
+// A new stream may store last_insert_rowid() only behind an INSERT. The one that goes ahead leaves that as it was,
+// and stores the changes() that it replaces.
+const (
+	storesCounters = "INSERT INTO #c (p, v) VALUES (last_insert_rowid(), changes())"
+	keepsRowID     = "INSERT OR IGNORE INTO #w VALUES (20 + changes(), 0)"
+)
+
 // Each ?k takes a small number, so that keys collide; ?v takes any value; OR? a conflict clause.
 var (
 	twinWrites = []string{
@@ -43,7 +50,7 @@ var (
 		"DELETE FROM #p WHERE id = ?k OR id > 20",
 		"DELETE FROM #p WHERE n > ?k RETURNING id",
 		"INSERT INTO #c (p, v) VALUES (?k, ?v)",
-		"INSERT INTO #c (p, v) VALUES (last_insert_rowid(), changes())",
+		storesCounters,
 		"INSERT INTO #c (p, v) VALUES (?k, ?v), (?k, ?v) RETURNING id, v",
 		"INSERT INTO #c (p, v) SELECT id, u FROM #p WHERE id > ?k ORDER BY id",
 		"UPDATE #c SET v = ?v WHERE p = ?k",
@@ -177,7 +184,11 @@ func (a author) statements(most int, odd bool) (steps []statement) {
 		case odd && a.IntN(3) == 0:
 			from = twinOddities
 		}
-		s := a.fill(pick(a, from...))
+		template := pick(a, from...)
+		if template == storesCounters {
+			steps = append(steps, statement{sql: strings.ReplaceAll(keepsRowID, "#", a.prefix)})
+		}
+		s := a.fill(template)
 		s.noRows = a.IntN(8) == 0
 		steps = append(steps, s)
 		if s.sql == "VACUUM" { // which leaves a last rowid that counts the other twins' tables too

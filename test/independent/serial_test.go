@@ -54,9 +54,16 @@ func TestSharedTables(t *testing.T) {
 }
 
 // TestSmallClusters has a crowd on one node and on three, which are killed and lose their disks.
-func TestSmallClusters(t *testing.T) {
+func TestSmallClusters(t *testing.T) { killAndWipe(t, 1, 3, 5) }
+
+func TestSmallClustersWithTrustedDisks(t *testing.T) {
+	trustDisks(t)
+	killAndWipe(t, 5)
+}
+
+func killAndWipe(t *testing.T, sizes ...int) {
 	defer func(was int) { founders = was }(founders)
-	for _, founders = range []int{1, 3, 5} {
+	for _, founders = range sizes {
 		t.Run(fmt.Sprint(founders), func(t *testing.T) {
 			cl := quietCluster(t, "acme")
 			c, w := cl.cluster, cl.newCrowd("crowd")
@@ -76,7 +83,7 @@ func TestSmallClusters(t *testing.T) {
 					c.wipe(n)
 				}
 				c.start(c.nodes()...)
-				if founders == 3 {
+				if founders == 3 || founders > 3 && !trustsDisks() {
 					cl.confirmAfterSilence("acme", slices.DeleteFunc(c.nodes(), func(m *node) bool { return m == n })...)
 				}
 				c.settle()

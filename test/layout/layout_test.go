@@ -23,6 +23,7 @@ var layers = []string{
 	"node",
 	"bench",
 	"local",
+	"consumers",
 	"client",
 	"exports",
 	"api",

@@ -101,3 +101,28 @@ func TestASurvivorDoesNoActForATokenThatMayBeRevoked(t *testing.T) {
 		return nil
 	})
 }
+
+func TestALoneRestoredNodeServesARevokedTokenNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	n, leaked := c.Nodes[0], newAdmin(t, c)
+	old := n.Copy()
+	c.Eventually("the revocation", func() error { return n.Admin("DELETE", "/v1/tokens/"+leaked.ID, nil, nil) })
+	harness.Kill(c.Nodes...)
+	n.Restore(old)
+	n.Start()
+	c.Eventually("it answers", func() error { return n.Admin("GET", "/v1/status", nil, nil) })
+	for _, request := range []string{"POST /v1/nodes/n1/confirm", "POST /v1/cluster/confirm", "POST /v1/rescue"} {
+		if status, body := send(n, leaked.Token, request, nil); status != 403 {
+			t.Errorf("%s: %d %s", request, status, body)
+		}
+	}
+	for _, request := range []string{"GET /v1/status", "GET /metrics"} {
+		if status, body := send(n, leaked.Token, request, nil); status != 503 {
+			t.Errorf("%s: %d %s", request, status, body)
+		}
+	}
+	if out, _ := n.Command(t, "status").CombinedOutput(); !strings.Contains(string(out), "flotilla node confirm n1") {
+		t.Errorf("the holder of the secret is told:\n%s", out)
+	}
+}

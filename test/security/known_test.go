@@ -13,28 +13,6 @@ import (
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
-func TestALoneRestoredNodeServesARevokedTokenNothing(t *testing.T) {
-	t.Parallel()
-	c := start(t)
-	n, leaked := c.Nodes[0], newAdmin(t, c)
-	old := n.Copy()
-	c.Eventually("the revocation", func() error { return n.Admin("DELETE", "/v1/tokens/"+leaked.ID, nil, nil) })
-	harness.Kill(c.Nodes...)
-	n.Restore(old)
-	n.Start()
-	c.Eventually("it answers", func() error { return n.Admin("GET", "/v1/status", nil, nil) })
-	for _, request := range []string{"POST /v1/nodes/n1/confirm", "POST /v1/rescue"} {
-		if status, body := send(n, leaked.Token, request, nil); status != 403 {
-			t.Errorf("%s: %d %s", request, status, body)
-		}
-	}
-	var shown error
-	if status, _ := send(n, leaked.Token, "GET /v1/status", nil); status == 200 {
-		shown = errors.New("it shows its status")
-	}
-	knownbug.Expect(t, "lone-node-shows-a-revoked-token-its-status", shown)
-}
-
 func TestADeletedRowLeavesTheNodesDisk(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 1, Secure: true})

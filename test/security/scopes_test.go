@@ -29,19 +29,23 @@ func createToken(t *testing.T, c *harness.Cluster, scope, subject string) (made 
 func TestEachScopeAllowsOnlyItsRequests(t *testing.T) {
 	t.Parallel()
 	c := start(t)
-	for _, scope := range []string{"metrics", "observe", "provision", "admin"} {
+	for _, scope := range []string{"metrics", "observe", "provision", "sql", "feed", "admin"} {
 		made := createToken(t, c, scope, "a service")
 		for _, r := range []struct{ request, body, allowed string }{
 			{"GET /metrics", "", "metrics observe"},
 			{"GET /v1/status", "", "observe"},
-			{"GET /v1/databases", "", "observe"},
+			{"GET /v1/databases", "", "observe sql feed"},
 			{"GET /v1/migrations", "", "observe"},
 			{"PUT /v1/databases/" + scope, "", "provision"},
 			{"GET /v1/databases/victim", "", "observe provision"},
 			{"POST /v1/databases/thief/tokens", "", "provision"},
-			{"GET /v1/databases/victim/export", "", ""},
+			{"GET /v1/databases/victim/export", "", "feed"},
+			{"GET /db/victim/changes", "", "feed"},
+			{"GET /v1/feed/changed", "", "feed"},
+			{"GET /v1/databases/victim/feed", "", "observe feed"},
+			{"DELETE /v1/feed", "", ""},
 			{"GET /debug/pprof/heap", "", ""},
-			{"POST /db/victim/v2/pipeline", readAll, ""},
+			{"POST /db/victim/v2/pipeline", readAll, "sql"},
 			{"POST /v1/tokens", `{"scope": "metrics", "subject": "a"}`, ""},
 			{"POST /v1/databases/thief/revoke", "", ""},
 			{"DELETE /v1/databases/thief", "", ""},

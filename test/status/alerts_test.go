@@ -103,6 +103,23 @@ func (p prometheus) fires(want ...string) {
 	})
 }
 
+// consumersMetrics returns those of a consumer of the change feed, once it follows.
+func (c *cluster) consumersMetrics() (metrics []byte) {
+	ip, _, _ := net.SplitHostPort(c.Nodes[0].HTTP) // the cluster's own
+	cmd := harness.Command(c.t, "feed", "mirror", "--into", filepath.Join(c.t.TempDir(), "mirror.db"),
+		"--url", c.Nodes[0].URL, "--metrics", ip+":9092")
+	c.must(cmd.Start())
+	defer func() { cmd.Process.Kill(); cmd.Wait() }()
+	c.Eventually("the consumer has both of its metrics", func() error {
+		err := harness.Client{URL: "http://" + ip + ":9092"}.Admin(http.MethodGet, "/metrics", nil, &metrics)
+		if n := bytes.Count(metrics, []byte("# TYPE")); err == nil && n < 2 {
+			err = fmt.Errorf("it has %d", n)
+		}
+		return err
+	})
+	return metrics
+}
+
 func TestAlertsFireInPrometheus(t *testing.T) {
 	c := start(t, harness.Options{}, 1)
 	p, name := c.startPrometheus(), c.databases[0]
@@ -111,9 +128,11 @@ func TestAlertsFireInPrometheus(t *testing.T) {
 
 	// An alert on a metric or a kind that was renamed would stay silent for ever.
 	used := regexp.MustCompile(`\b(flotilla|process)_\w+\b|(kind=~?"|\|)\w+_\w+`)
-	c.Eventually("a node exports all that the rules use", func() error {
+	ofConsumer := c.consumersMetrics()
+	c.Eventually("a node or a consumer exports all that the rules use", func() error {
 		var metrics []byte
 		err := n1.Admin(http.MethodGet, "/metrics", nil, &metrics)
+		metrics = append(metrics, ofConsumer...)
 		for _, use := range used.FindAllString(string(read(t, rulesFile)), -1) {
 			word := use[strings.LastIndexAny(use, `"|`)+1:]
 			if word != "flotilla_status_" && !regexp.MustCompile(`\b`+word+`\b`).Match(metrics) {

@@ -49,7 +49,7 @@ func expectSuspended(t *testing.T, c *harness.Cluster, tenant harness.Client, sq
 		_, err := tenant.Exec("acme", sql)
 		if err == nil {
 			t.Fatalf("%s was served", sql)
-		} else if harness.Refused(err) && strings.Contains(err.Error(), "suspended") {
+		} else if harness.Code(err) == "DATABASE_SUSPENDED" {
 			return nil
 		}
 		return err

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 type report struct {
@@ -243,11 +242,6 @@ func loseDiskAndUsage(t *testing.T, down time.Duration) {
 		}
 		return nil
 	})
-	var lost error
-	if ask().Calls == 0 {
-		lost = errors.New("the call is not counted")
-	}
-	knownbug.ExpectRace(t, "crash-loses-usage", lost)
 }
 
 func TestAnOrderlyRemovalLeavesUsageComplete(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 )
 
 // A fixture is testdata/RELEASE-ENDING.tar.gz: the data directories of a secure cluster of five, its
-// secret, its backup if it had one, and in factsFile what the release that wrote them answered last.
+// secret, its backup and export if it had them, and in factsFile what the release that wrote them answered last.
 
 const (
 	factsFile = "facts.json"
@@ -22,6 +22,7 @@ const (
 	// A cluster keeps its backup's URL, so this one leads to wherever the fixture is unpacked.
 	backupDir = "backup"
 	backupURL = "file:///proc/self/cwd/" + backupDir
+	exportDir = "export"
 )
 
 var options = harness.Options{
@@ -45,6 +46,9 @@ type facts struct {
 	Scoped      []scopedToken
 	Day         string           // of the recording
 	RowsWritten map[string]int64 // on that day, before the last writes
+
+	// Exported says that exportDir has what `db export --all` wrote. The first to have it is 8c37632c.
+	Exported bool
 }
 
 // scopedToken has the statuses of its errors at /metrics and /v1/databases.

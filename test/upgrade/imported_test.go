@@ -7,10 +7,10 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
-func TestWhatTheLastReleaseHasImportedIsLeftAlone(t *testing.T) {
+func TestWhatVersion2HasImportedIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	c := harness.Prepare(t, harness.Options{Flags: []string{"--log-limit", "64MiB"}})
-	n, file, released := c.Nodes[0], filepath.Join(t.TempDir(), "old.db"), lastReleaseBuild(t)
+	n, file, released := c.Nodes[0], filepath.Join(t.TempDir(), "old.db"), buildOf(t, "e1b777e9")
 	set := filepath.Join(t.TempDir(), "set")
 	startAs := func(binary string) {
 		for _, n := range c.Nodes {
@@ -36,7 +36,6 @@ func TestWhatTheLastReleaseHasImportedIsLeftAlone(t *testing.T) {
 	run(t, salvage)
 	startAs("")
 	awaitHealthy(t, c)
-	awaitSuccess(t, c, "cluster", "upgrade")
 	for _, by := range []string{"", "-new", "-salvaged"} {
 		run(t, command(t, n, "db", "import", "again"+by, filepath.Join(set+by, "acme.db")))
 	}

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"cmp"
+	"database/sql"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -9,18 +10,20 @@ import (
 	"strings"
 	"testing"
 
+	_ "github.com/mattn/go-sqlite3"
+
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
 // lastRelease is the commit whose build must run beside today's.
-const lastRelease = "e1b777e9"
+const lastRelease = "8c37632c"
 
-func lastReleaseBuild(t *testing.T) string {
+func buildOf(t *testing.T, commit string) string {
 	dir := t.TempDir()
 	source := filepath.Join(dir, "source.tar")
-	if out, err := exec.Command("git", "-C", "../..", "archive", "--output", source, lastRelease).CombinedOutput(); err != nil {
-		t.Skipf("it needs a clone that has commit %s: %s", lastRelease, out)
+	if out, err := exec.Command("git", "-C", "../..", "archive", "--output", source, commit).CombinedOutput(); err != nil {
+		t.Skipf("it needs a clone that has commit %s: %s", commit, out)
 	}
 	run(t, exec.Command("tar", "--extract", "--file", source, "--directory", dir))
 	runMake(t, "", "--directory", dir, "build")
@@ -31,7 +34,7 @@ func lastReleaseBuild(t *testing.T) string {
 func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
 	t.Parallel()
 	const today = ""
-	released := lastReleaseBuild(t)
+	released := buildOf(t, lastRelease)
 	c := harness.Prepare(t, harness.Options{Secure: true, Flags: []string{"--log-limit", "64MiB"}})
 	for _, n := range c.Nodes {
 		n.Binary = released
@@ -57,11 +60,14 @@ func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
 	m.workAt(n1)
 	replace(today, harness.Stop, n1)
 	m.workAt(n1)
+	if out, _ := command(t, n1, "feed", "on", "--all").CombinedOutput(); strings.Contains(string(out), "is on") {
+		t.Errorf("beside a release that would record nothing: %s", out)
+	}
 	replace(today, harness.Kill, n2)
 	m.workAt(n3)
 	replace(today, harness.Stop, n3)
 	m.workAt(n2)
-	same(t, "the version before the upgrade", m.version(), format.Second)
+	same(t, "the version before the upgrade", clusterVersion(t, n1), format.Third)
 
 	replace(released, harness.Kill, n1)
 	replace(released, harness.Stop, n2, n3)
@@ -71,10 +77,14 @@ func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
 
 	replace(today, harness.Stop, c.Nodes...)
 	m.do(n1, "cluster", "upgrade")
-	same(t, "the version after the upgrade", m.version(), format.Readable().Newest)
+	same(t, "the version after the upgrade", clusterVersion(t, n1), format.Readable().Newest)
+	awaitSuccess(t, c, "feed", "on", "--all")
 	m.workAt(n1)
 	m.workAt(n2)
 	load.audit()
+	mirror := filepath.Join(t.TempDir(), "mirror.db")
+	awaitSuccess(t, c, "feed", "mirror", "--once", "--into", mirror)
+	same(t, "the mirror of what the release has made", mirroredSum(t, mirror, "firm-2"), m.sums["firm-2"])
 
 	n3.Stop()
 	files := fingerprint(t, n3.Dir)
@@ -83,6 +93,14 @@ func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
 	n3.ExpectExit()
 	same(t, "the release's exit code after the upgrade", n3.Wait(), 65)
 	same(t, "the files that it has refused", fingerprint(t, n3.Dir), files)
+}
+
+func mirroredSum(t *testing.T, mirror, name string) (sum int64) {
+	db, err := sql.Open("sqlite3", mirror)
+	must(t, err)
+	defer db.Close()
+	must(t, db.QueryRow("SELECT sum(amount) FROM entries WHERE _database = ?", name).Scan(&sum))
+	return sum
 }
 
 // A mixture is a cluster whose nodes change their builds, with all that it must remember meanwhile.
@@ -104,11 +122,11 @@ func (m *mixture) do(at *harness.Node, args ...string) string {
 	return run(m.t, cmd)
 }
 
-func (m *mixture) version() format.Version {
+func clusterVersion(t *testing.T, n *harness.Node) format.Version {
 	var status struct {
 		Version format.Version `json:"cluster_version"`
 	}
-	must(m.t, m.c.Nodes[0].Admin(http.MethodGet, "/v1/status", nil, &status))
+	must(t, n.Admin(http.MethodGet, "/v1/status", nil, &status))
 	return status.Version
 }
 
@@ -126,6 +144,7 @@ func (m *mixture) workAt(n *harness.Node) {
 	m.do(n, "migrate", writeMigrations(m.t, m.migrations))
 	m.do(n, "db", "create", name)
 	m.postAcrossNodes(name, n)
+	m.useTheGoClient(name+"-go", n)
 
 	file := filepath.Join(m.t.TempDir(), "export.db")
 	m.do(n, "db", "export", name, file)

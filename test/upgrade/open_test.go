@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
@@ -31,11 +33,27 @@ func TestReleasedDataOpensInPlace(t *testing.T) {
 			}
 			startAll(t, c)
 			f.check(t, c)
+			run(t, command(t, c.Nodes[0], "cluster", "upgrade"))
+			f.check(t, c)
 			if f.Backup {
 				f.checkBackupGoesOn(t, c)
 			}
 			f.goOn(t, c)
 		})
+	}
+}
+
+func TestReleasedExportsAreImported(t *testing.T) {
+	t.Parallel()
+	old, f := unpack(t, "testdata/8c37632c-stopped.tar.gz")
+	c := harness.Start(t, harness.Options{Nodes: 1, Flags: options.Flags})
+	n := c.Nodes[0]
+	run(t, command(t, n, "migrate", writeMigrations(t, schema)))
+	run(t, command(t, n, "db", "import", filepath.Join(old.Nodes[0].WorkDir, exportDir)))
+	for name, want := range f.Databases {
+		got := inspect(t, n, name)
+		got.ID, got.MaxSize = want.ID, want.MaxSize
+		same(t, name, got, want)
 	}
 }
 
@@ -47,6 +65,11 @@ func unpack(t *testing.T, fixture string) (*harness.Cluster, facts) {
 	must(t, err)
 	var f facts
 	must(t, json.Unmarshal(text, &f))
+	for i, k := range f.Tokens {
+		if k.Database == f.Suspended { // which had no code of its own before 0.2
+			f.Tokens[i].Write = strings.Replace(k.Write, hrana.CodeNotApplied, hrana.CodeSuspended, 1)
+		}
+	}
 	c := harness.Prepare(t, options)
 	must(t, os.Rename(filepath.Join(dir, "secret"), c.SecretFile))
 	c.Token = f.Admin

@@ -183,9 +183,12 @@ func (r *recorder) end(ending string, how func(...*harness.Node)) {
 	if r.Backup && ending == "stopped" { // after the crash, the next build must save the rest
 		awaitSaved(t, r.c)
 	}
+	dir := t.TempDir()
+	if r.Exported = ending == "stopped"; r.Exported {
+		r.do("db", "export", "--all", filepath.Join(dir, exportDir))
+	}
 	how(r.c.Nodes...)
 
-	dir := t.TempDir()
 	text, err := json.MarshalIndent(r.facts, "", " ")
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(dir, factsFile), text, 0o644))

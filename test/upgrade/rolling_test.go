@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,6 +55,19 @@ func TestTheClusterVersionRisesOnlyWhenAllCanFollow(t *testing.T) {
 			t.Fatalf("%v: want exit %d and %q, got %v:\n%s", cmd.Args[1:3], code, want, cmd.ProcessState, out)
 		}
 	}
+	// Leaders still move, and a node that has just started calls a database's backup behind until it has read the bucket.
+	// Only that may pass, and every status must have the text.
+	statusSays := func(n *harness.Node, want string) {
+		t.Helper()
+		c.Eventually("the status is good", func() error {
+			out, err := command(t, n, "status").CombinedOutput()
+			unread := regexp.MustCompile(`^AT RISK: \d backups? behind\.\n`).Match(out)
+			if !strings.Contains(string(out), want) || err != nil && !unread {
+				t.Fatalf("status: want exit 0 and %q, got %v:\n%s", want, err, out)
+			}
+			return err
+		})
+	}
 	upgrade := func() *exec.Cmd { return command(t, n1, "cluster", "upgrade", "--json") }
 	says(harness.Command(t, "--version"), 0, "%s", today.Version)
 	if !strings.Contains(n1.Log(), today.Version) {
@@ -68,7 +82,7 @@ func TestTheClusterVersionRisesOnlyWhenAllCanFollow(t *testing.T) {
 	load.add(n1, "made-by-next")
 	load.add(n3, "made-by-today")
 	replace(n3, next)
-	says(command(t, n1, "status"), 0, "flotilla cluster upgrade")
+	statusSays(n1, "flotilla cluster upgrade")
 	for _, binary := range []string{"", next} { // all the way back, and forward again
 		for _, n := range c.Nodes {
 			replace(n, binary)
@@ -79,7 +93,7 @@ func TestTheClusterVersionRisesOnlyWhenAllCanFollow(t *testing.T) {
 	says(upgrade(), 4, "start or remove n3")
 	n3.Start()
 	awaitHealthy(t, c)
-	says(command(t, n2, "status"), 0, "Cluster version %d,", old)
+	statusSays(n2, fmt.Sprintf("Cluster version %d,", old))
 	for _, n := range c.Nodes {
 		same(t, "what is new at "+n.Name+" before the upgrade", newKindsUsed(n), nil)
 	}

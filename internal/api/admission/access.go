@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // Grant is what a token allows on one database. The leader, which knows of revocations, has the
@@ -16,14 +17,17 @@ import (
 type Grant struct {
 	Database string
 	readOnly bool
-	epoch    int64 // 0 for an administrator
+	noDDL    bool
+	service  bool  // the scope sql
+	epoch    int64 // 0 unless it is the database's own token
 	token    auth.Identity
-	issuer   string // see [auth.Claims.Cluster]
+	issuer   string // see [auth.Claims.Issuer]
 	admin    Holder // of an admin token
+	subject  string
 }
 
 // Unbilled returns the grant for an operator's look at a database. It only reads, and is in nobody's usage
-// unless a tenant's token has made it.
+// unless a tenant's or a service's token has made it.
 func (g Grant) Unbilled() Grant {
 	g.readOnly = true
 	return g
@@ -62,15 +66,34 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 	case p != nil:
 		return Grant{}, p
 	case claims.Admin:
-		return Grant{Database: name, token: claims.Identity, issuer: claims.Cluster, admin: holderOf(claims)}, nil
+		return Grant{Database: name, token: claims.Identity, issuer: claims.Issuer(), admin: holderOf(claims), subject: claims.Subject}, nil
+	case claims.Scope == auth.SQL:
+		if p := g.admitService(claims, name); p != nil {
+			return Grant{}, p
+		}
+		return Grant{
+			Database: name, readOnly: claims.ReadOnly, noDDL: claims.NoDDL, service: true,
+			token: claims.Identity, issuer: claims.Issuer(), subject: claims.Subject,
+		}, nil
 	case claims.Scope != "":
 		return Grant{}, Forbidden.Because(
-			"the scope %s runs no SQL; make a token with `flotilla db token %s`", claims.Scope, name)
+			"the scope %s runs no SQL; use the scope sql, or make a token with `flotilla db token %s`", claims.Scope, name)
 	case claims.Database != name:
 		return Grant{}, Forbidden.Because(
 			"the token is for another database; make one with `flotilla db token %s`", name)
 	}
-	return Grant{name, claims.ReadOnly, claims.Epoch, claims.Identity, claims.Cluster, Holder{}}, nil
+	return Grant{
+		Database: name, readOnly: claims.ReadOnly, epoch: claims.Epoch,
+		token: claims.Identity, issuer: claims.Issuer(), subject: claims.Subject,
+	}, nil
+}
+
+// admitService checks a service's token against a database.
+func (g *Controller) admitService(claims auth.Claims, name string) *Problem {
+	if !g.cluster.Allows(format.Fourth) { // before which no leader can be told of the token's limits
+		return NotApplied.Because("this node has yet to hear of `flotilla cluster upgrade`, which the scope %s needs", claims.Scope)
+	}
+	return holderOf(claims).Reaches(name)
 }
 
 // AuthorizeAdmin checks a token for a request that is open to admin tokens and to some scopes. It names
@@ -135,7 +158,7 @@ func (g *Controller) verify(token string) (auth.Claims, *Problem) {
 	}
 	claims, err := g.verifier.Verify(token)
 	if err == nil {
-		err = g.judge(claims.Identity, claims.Cluster)
+		err = g.judge(claims.Identity, claims.Issuer())
 	}
 	if err != nil {
 		g.metrics.badTokens.Inc()
@@ -146,8 +169,8 @@ func (g *Controller) verify(token string) (auth.Claims, *Problem) {
 
 // judge includes the issuer each time, since a node that was blank may have joined a cluster meanwhile.
 func (g *Controller) judge(token auth.Identity, issuer string) error {
-	if g.revocations.Foreign(issuer) {
-		return auth.ErrForeign
+	if err := g.revocations.JudgeIssuer(token, issuer); err != nil {
+		return err
 	}
 	return g.revocations.Judge(token)
 }

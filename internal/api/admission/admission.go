@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -49,6 +50,7 @@ type Options struct {
 	Memory     *memory.Account // lends all of that
 	Registerer prometheus.Registerer
 	Audit      *logging.Audit // may be nil
+	Logger     *slog.Logger   // may be nil
 }
 
 // The default limits, in bytes.
@@ -70,6 +72,7 @@ type Controller struct {
 	maxBody     int64
 	metrics     metrics
 	audit       *logging.Audit
+	log         callLog
 
 	bodies    budget // for large ones, until they are answered
 	results   budget // for large ones, until they are read
@@ -88,6 +91,7 @@ func New(o Options) *Controller {
 		cluster:  o.Cluster,
 		verifier: o.Verifier,
 		audit:    o.Audit,
+		log:      callLog{logger: o.Logger},
 		maxBody:  cmp.Or(o.MaxBody, DefaultMaxBody),
 		bodies:   newBudget(limit, limit/3, node),
 		// These two come after a call has run, so what else its database holds must not count against them.
@@ -112,6 +116,11 @@ type Exchange struct {
 	Key   string // the Idempotency-Key, if any
 	Body  []byte
 	From  fmt.Stringer // the client's address; nil if the node calls on its own
+	// OwnClient says that it came with a [ClientHeader].
+	OwnClient bool
+	// RequestID and Traced are from a [RequestIDHeader] and a [TraceHeader].
+	RequestID string
+	Traced    bool
 
 	start    time.Time
 	act      *Act // if it is audited
@@ -124,6 +133,8 @@ type Response struct {
 	Body    []byte   // a Hrana response, to be sent with status 200
 	Leader  string   // the HTTP address of the node that answered, or ""
 	Hold    Hold     // to be released once Body is written
+	// RequestID and Timing are for the headers [RequestIDHeader] and [TimingHeader], unless they are empty.
+	RequestID, Timing string
 	// Omitted is what Body lacks if there was no room for a Hold. Body may still have the call's baton, of any size, so
 	// the hold on the call must last instead.
 	Omitted *hrana.Omitted
@@ -157,9 +168,6 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 			done(database.Reply{Status: database.Unauthorized, Message: err.Error()})
 			return
 		}
-		if !g.cluster.Allows(format.Third) {
-			call.Token = auth.Identity{Digest: call.Token.Digest}
-		}
 	}
 	if x.act = g.sqlAct(x); x.act != nil {
 		g.submitAudited(x.act, x.Grant.Database, call, done)
@@ -168,14 +176,16 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 	g.router.Submit(x.Grant.Database, call, done)
 }
 
-// OldNodes reports whether the cluster may have nodes of release 0.1.0.
-func (g *Controller) OldNodes() bool { return !g.cluster.Allows(format.Third) }
-
 func (g *Controller) call(x *Exchange) database.Call {
-	return database.Call{
-		Kind: x.Kind, Body: x.Body, Key: x.Key, OldNodes: g.OldNodes(),
+	c := database.Call{
+		Kind: x.Kind, Body: x.Body, Key: x.Key,
 		ReadOnly: x.Grant.readOnly, Epoch: x.Grant.epoch, Token: x.Grant.token,
+		Service: x.Grant.service, NoDDL: x.Grant.noDDL,
 	}
+	if g.cluster.Allows(format.Fourth) { // until then it is plain Hrana, as at an older leader
+		c.OwnClient, c.Actor = x.OwnClient, x.Grant.subject
+	}
+	return c
 }
 
 // Answer turns the reply to a submitted call into its response.
@@ -199,7 +209,7 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 	case database.NotApplied:
 		message := cmp.Or(reply.Message, "nothing was changed; retry shortly")
 		outcome = notApplied
-		g.fail(&r, x, hrana.CodeNotApplied, message)
+		g.fail(&r, x, reply.RefusalCode(), message)
 	case database.NoGroup:
 		r.Problem = NotFound.Because(
 			"there is no database %q; create it with `flotilla db create`", x.Grant.Database)
@@ -210,7 +220,11 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 		if reply.Message == auth.ErrExpired.Error() {
 			why = reply.Message
 		}
-		r.Problem = Unauthorized.Because("%s; make a new one with `flotilla db token %s`", why, x.Grant.Database)
+		if x.Grant.service {
+			r.Problem = Unauthorized.Because("%s; make a new one with `flotilla token create`", reply.Message)
+		} else {
+			r.Problem = Unauthorized.Because("%s; make a new one with `flotilla db token %s`", why, x.Grant.Database)
+		}
 	default:
 		message := cmp.Or(reply.Message, "the call was applied wholly or not at all; "+
 			"check which, or repeat it with the same Idempotency-Key")
@@ -222,6 +236,7 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 	g.metrics.latency.Observe(latency.Seconds())
 	g.metrics.calls[outcome].Inc()
 	g.auditSQL(x, outcome)
+	g.trace(&r, x, reply, outcome, latency)
 	return r
 }
 

@@ -14,10 +14,19 @@ import (
 type Holder struct {
 	Subject, TokenID string
 	Scope            auth.Scope // empty for an admin token
+	Match            auth.Pattern
 	Token            auth.Identity
 }
 
-func holderOf(c auth.Claims) Holder { return Holder{c.Subject, c.ID, c.Scope, c.Identity} }
+func holderOf(c auth.Claims) Holder { return Holder{c.Subject, c.ID, c.Scope, c.Match, c.Identity} }
+
+// Reaches refuses a database that the token's pattern does not have.
+func (h Holder) Reaches(name string) *Problem {
+	if h.Match.Has(name) {
+		return nil
+	}
+	return Forbidden.Because("the token is only for the databases that match %s", h.Match)
+}
 
 // An Act is a request on its way through the audit log. It gets a line before it can take effect, which no
 // crash can then lose, and another with its outcome.
@@ -48,23 +57,32 @@ func (a *Act) Annotate(attributes ...any) { a.head = append(a.head, attributes..
 // Detail adds attributes that say how it is to be done.
 func (a *Act) Detail(attributes ...any) { a.details = append(a.details, attributes...) }
 
-// Begin logs that the act is about to be done, and calls then as [logging.Audit.Then] does.
-func (a *Act) Begin(then func()) {
-	if a.begun = true; a.log == nil {
+// AuditFull says why an act could not begin.
+const AuditFull = "this node's audit log is full, because nothing reads its standard error; restart that reader, or use another node"
+
+// Begin logs that the act is about to be done, and calls then as [logging.Audit.Then] does. If the log has no room
+// it returns false instead, and the act must not be done.
+func (a *Act) Begin(then func()) bool {
+	if a.log == nil {
 		then()
-		return
+		return true
 	}
-	a.log.Log(a.rank, "audit_begun", slices.Concat(a.head, a.details)...)
+	if !a.log.Log(a.rank, "audit_begun", slices.Concat(a.head, a.details)...) {
+		return false
+	}
+	a.begun = true
 	a.log.Then(then)
+	return true
 }
 
 // End logs the outcome.
 func (a *Act) End(outcome any) {
-	if !a.begun {
-		a.rank = logging.Refusal
+	rank := logging.Refusal
+	if a.begun {
+		rank = logging.Outcome
 	}
 	if a.log != nil {
-		a.log.Log(a.rank, "audit", slices.Concat(a.head, []any{"outcome", outcome}, a.details)...)
+		a.log.Log(rank, "audit", slices.Concat(a.head, []any{"outcome", outcome}, a.details)...)
 	}
 }
 
@@ -81,7 +99,9 @@ func (g *Controller) sqlAct(x *Exchange) *Act {
 
 // submitAudited is apart from Submit so that only these calls move to the heap.
 func (g *Controller) submitAudited(a *Act, name string, call database.Call, done func(database.Reply)) {
-	a.Begin(func() { g.router.Submit(name, call, done) })
+	if !a.Begin(func() { g.router.Submit(name, call, done) }) {
+		done(database.Reply{Status: database.NotApplied, Message: AuditFull})
+	}
 }
 
 func (g *Controller) auditSQL(x *Exchange, outcome int) {

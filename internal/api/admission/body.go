@@ -27,7 +27,7 @@ func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hol
 	if size > g.maxBody {
 		return nil, Hold{}, g.tooLarge()
 	}
-	hold, p := g.reserve(grant, size)
+	hold, p := g.Reserve(grant, size)
 	if p != nil {
 		return nil, Hold{}, p
 	}
@@ -95,7 +95,8 @@ func readSmall(r io.Reader) ([]byte, error) {
 	return bytes.Clone(b.Bytes()), err
 }
 
-func (g *Controller) reserve(grant Grant, size int64) (Hold, *Problem) {
+// Reserve waits for room for a body.
+func (g *Controller) Reserve(grant Grant, size int64) (Hold, *Problem) {
 	if size <= Small {
 		return Hold{}, nil
 	}

@@ -3,11 +3,9 @@ package admission
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/spool"
@@ -25,7 +23,6 @@ type Entries struct {
 	files    []fetched
 	expanded io.Reader
 	step     *io.LimitedReader
-	sized    bool // release 0.1.0 does not say where that ends
 	reading  *bufio.Reader
 	buffers  Hold // for those
 
@@ -96,7 +93,7 @@ func (e *Entries) Next() []byte {
 			return piece
 		} else if err != io.EOF {
 			return e.fail(err)
-		} else if e.sized && e.step.N > 0 {
+		} else if e.step.N > 0 {
 			return e.fail(io.ErrUnexpectedEOF)
 		}
 		e.endStep()
@@ -119,7 +116,7 @@ func (e *Entries) beginStep(rows hrana.Spooled) error {
 	} else if e.expanded == nil {
 		e.expanded, e.reading = spool.Expand(e.files[0]), bufio.NewReaderSize(nil, pieceSize)
 	}
-	e.step, e.sized = &io.LimitedReader{R: e.expanded, N: cmp.Or(rows.Size, math.MaxInt64)}, rows.Size != 0
+	e.step = &io.LimitedReader{R: e.expanded, N: rows.Size}
 	e.reading.Reset(e.step)
 	_, err := io.CopyN(io.Discard, e.expanded, rows.Skip)
 	return err

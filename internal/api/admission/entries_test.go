@@ -3,6 +3,7 @@ package admission
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -28,7 +29,7 @@ func TestRowsThatAreLostEndTheCursorWithAnError(t *testing.T) {
 		},
 	} {
 		var got []byte
-		for e := New(Options{Fetch: fetch}).ReadEntries(t.Context(), Grant{}, []byte("head\nrow 1\n{\"spooled\":\"x\"}\nthe step's end\n")); !e.Done(); {
+		for e := New(Options{Fetch: fetch}).ReadEntries(t.Context(), Grant{}, []byte("head\nrow 1\n{\"spooled\":\"x\",\"size\":12}\nthe step's end\n")); !e.Done(); {
 			got = append(got, e.Next()...)
 		}
 		if rest, ok := strings.CutPrefix(string(got), want+`{"type":"error"`); !ok || strings.Count(rest, "\n") != 1 {
@@ -58,7 +59,7 @@ func TestALongRowIsChargedOrPassesInPieces(t *testing.T) {
 			g.rows.limit = 8 * pieceSize
 		}
 		var got []byte
-		e := g.ReadEntries(t.Context(), Grant{}, []byte("head\n{\"spooled\":\"x\"}\nend\n"))
+		e := g.ReadEntries(t.Context(), Grant{}, fmt.Appendf(nil, "head\n{\"spooled\":\"x\",\"size\":%d}\nend\n", 2*len(row)+3))
 		for !e.Done() {
 			piece := e.Next()
 			if got = append(got, piece...); len(piece) > pieceSize || (len(e.ahead)-1)*pieceSize > int(g.rows.used()) {

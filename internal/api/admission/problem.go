@@ -30,6 +30,7 @@ var (
 	Exists           = Reason{409, "ALREADY_EXISTS"}
 	Refused          = Reason{409, "REFUSED"}
 	TooLarge         = Reason{413, "TOO_LARGE"}
+	MigrationFailed  = Reason{422, "MIGRATION_FAILED"}
 	NotApplied       = Reason{503, hrana.CodeNotApplied}
 	OutcomeUnknown   = Reason{504, hrana.CodeOutcomeUnknown}
 )

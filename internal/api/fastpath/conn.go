@@ -53,6 +53,7 @@ type conn struct {
 	stream   net.Conn // the socket, or TLS over it
 	standing *standing
 	secured  secured
+	from     net.Addr // the socket has it too, three cold pointers away
 
 	state    state
 	deadline time.Time // for leaving the state, unless a post is due
@@ -78,7 +79,7 @@ func (c *conn) resume(l *loop) error {
 			c.reply = reply
 			l.post(c)
 		}
-		l.conns[c.socket.FD()] = c
+		l.conns[c.socket.FD()], c.from = c, c.socket.RemoteAddr()
 		c.state, c.entered, c.deadline = idle, l.now, l.now.Add(l.fastPath.o.HeaderTimeout)
 		if err := l.service.Add(&c.socket.Conn); err != nil {
 			return err
@@ -174,7 +175,7 @@ func (c *conn) call(l *loop, r request) {
 	}
 	c.exchange = admission.Exchange{
 		Grant: grant, Kind: r.kind, Key: string(r.key), Body: buffers.Clone(r.body),
-		From: c.socket.RemoteAddr(),
+		From: c.from, RequestID: string(r.id), Traced: r.traced, OwnClient: r.own,
 	}
 	c.standing.serve(grant.Database)
 	g.Submit(&c.exchange, c.done)
@@ -200,8 +201,8 @@ func (c *conn) respond(l *loop, r admission.Response) error {
 	b = append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	b = strconv.AppendInt(b, int64(size), 10)
 	b = append(append(b, "\r\nDate: "...), l.date...)
-	if r.Leader != "" {
-		b = append(append(b, "\r\nFlotilla-Leader: "...), r.Leader...)
+	for name, value := range r.Headers {
+		b = append(append(append(append(b, "\r\n"...), name...), ": "...), value...)
 	}
 	if status == http.StatusUnauthorized {
 		b = append(b, "\r\nWww-Authenticate: Bearer"...)

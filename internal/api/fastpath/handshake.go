@@ -28,8 +28,15 @@ const (
 	// That holds for the first enough handshakes within about recentFor, and then falls. Further
 	// connections would only move calls from the clients' queues to the node's.
 	enough, recentFor = 400, 10 * time.Second
+	// It falls likewise once enough connections are open, but not below lowestShare for that alone.
+	lowestShare = 0.04
+	// The first after a start have all the CPU that they can use: until they are done, most calls wait for a connection.
+	firstUnpaced = 256
 	// openingCost is about what a connection takes of the CPU besides its handshake's turns.
 	openingCost = 100 * time.Microsecond
+	// usualCost is charged for those turns as it is let in. Its client may be slow to begin, and thousands would meanwhile be let
+	// in for nothing, and then take the CPU unpaced.
+	usualCost = 400 * time.Microsecond
 	// maxDebt is how far handshakes may be ahead of their share.
 	maxDebt = 5 * time.Millisecond
 )
@@ -38,18 +45,24 @@ const (
 type handshakes struct {
 	pace  *pace.Pace
 	turns chan struct{} // one for each that is computing
+	open  chan struct{} // one for each connection
 
 	mu        sync.Mutex
 	paidAt    time.Time // when their share will have covered what they have used
 	recent    float64   // how many have begun, as of countedAt
 	countedAt time.Time
+	unpaced   int // how many more may begin before any is charged
 }
 
 func (h *handshakes) charge(used time.Duration) (debt time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	least := leastShare * min(1, enough*machine.CPUs()/h.recent)
-	share := math.Pow(least, h.pace.Shortage()) * machine.CPUs()
+	if h.unpaced > 0 {
+		return 0
+	}
+	beyond := func(count float64) float64 { return leastShare * min(1, enough*machine.CPUs()/count) }
+	least := min(beyond(h.recent), max(beyond(float64(len(h.open))), lowestShare))
+	share := h.pace.Share(least) * machine.CPUs()
 	now := time.Now()
 	debt = max(h.paidAt.Sub(now), 0) + time.Duration(float64(used)/share)
 	h.paidAt = now.Add(debt)
@@ -60,7 +73,7 @@ func (h *handshakes) count(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.recent = 1 + h.recent*math.Exp(-now.Sub(h.countedAt).Seconds()/recentFor.Seconds())
-	h.countedAt = now
+	h.countedAt, h.unpaced = now, max(h.unpaced-1, 0)
 }
 
 // awaitShare returns when another may begin. Those that have begun never wait for their share: their
@@ -80,7 +93,7 @@ func (h *handshakes) awaitShare(ctx context.Context) {
 func (d *Listener) handshake(raw net.Conn, st *standing) {
 	ctx, cancel := context.WithTimeout(d.closing, d.o.HeaderTimeout)
 	defer cancel()
-	polite := &pacedConn{Conn: raw, all: &d.handshakes, standing: st}
+	polite := &pacedConn{Conn: raw, all: &d.handshakes, standing: st, prepaid: usualCost}
 	s := newSocket(polite)
 	secured := tls.Server(s, d.o.TLS)
 	err := secured.HandshakeContext(ctx)
@@ -109,6 +122,7 @@ type pacedConn struct {
 	all      *handshakes
 	holding  bool
 	since    time.Duration // of its thread's time
+	prepaid  time.Duration
 	standing *standing
 }
 
@@ -137,7 +151,9 @@ func (c *pacedConn) Write(p []byte) (int, error) {
 func (c *pacedConn) yield() {
 	if c.holding {
 		c.holding = false
-		c.all.charge(threadTime() - c.since)
+		used := threadTime() - c.since
+		c.all.charge(max(used-c.prepaid, 0))
+		c.prepaid = max(c.prepaid-used, 0)
 		runtime.UnlockOSThread()
 		<-c.all.turns
 		c.standing.waiting.Store(false)

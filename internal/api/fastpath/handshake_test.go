@@ -3,6 +3,7 @@
 package fastpath
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -98,5 +99,55 @@ func TestHandshakesGetOnlyAShareOfABusyNode(t *testing.T) {
 	}
 	if debt := h.charge(all); debt < 19*used {
 		t.Errorf("after a crowd of them, they wait %v", debt)
+	}
+}
+
+func TestHandshakesGetLessOfABusyNodeThatHasManyConnections(t *testing.T) {
+	many := int(100 * enough * machine.CPUs())
+	h := handshakes{pace: new(pace.Pace), open: make(chan struct{}, many)}
+	for range many {
+		h.open <- struct{}{}
+	}
+	h.pace.Note(1, 0, time.Second)
+	const used = 10 * time.Millisecond // of every CPU
+	if debt := h.charge(time.Duration(float64(used) * machine.CPUs())); debt < 24*used || debt > 26*used {
+		t.Errorf("they wait %v", debt)
+	}
+}
+
+func TestTheFirstHandshakesOfABusyNodeDoNotWait(t *testing.T) {
+	h := handshakes{pace: new(pace.Pace), unpaced: 3}
+	h.pace.Note(1, 0, time.Second)
+	for _, waits := range []bool{false, false, true} {
+		if h.count(time.Now()); (h.charge(time.Second) > 0) != waits {
+			t.Errorf("with %d to go, it waits: %v", h.unpaced, !waits)
+		}
+	}
+}
+
+func TestClientsThatAreSlowToBeginAreChargedAsTheyAreLetIn(t *testing.T) {
+	busy := new(pace.Pace)
+	busy.Note(1, 0, time.Second)
+	d := must(Open(must(net.Listen("tcp", "127.0.0.1:0")), Options{
+		MaxConnections: 100, Pace: busy, HeaderTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler), TLS: new(tls.Config),
+	}))
+	defer d.Shutdown(t.Context())
+	const clients = 80
+	h, began := &d.handshakes, time.Now()
+	h.mu.Lock()
+	h.unpaced = 0
+	h.mu.Unlock()
+	for range clients {
+		defer must(net.Dial("tcp", d.Addr().String())).Close()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	due := time.Duration(clients * float64(usualCost) / leastShare / machine.CPUs())
+	if !await(ctx, func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return h.paidAt.Sub(began) >= due
+	}) {
+		t.Errorf("they were let in within less than %v", due)
 	}
 }

@@ -55,7 +55,7 @@ func Open(l net.Listener, o Options) (*Listener, error) {
 		failed:   make(chan error, 1),
 	}
 	d.acceptQueue.arrived.L = &d.acceptQueue.mu
-	d.handshakes = handshakes{pace: o.Pace, turns: make(chan struct{}, 1+runtime.NumCPU()/4)}
+	d.handshakes = handshakes{pace: o.Pace, open: d.slots, unpaced: firstUnpaced, turns: make(chan struct{}, 1+runtime.NumCPU()/4)}
 	d.strangers.budget = cmp.Or(o.StrangerBudget, defaultStrangerBudget)
 	d.idlers.since = map[*passedConn]time.Time{}
 	d.closing, d.close = context.WithCancel(context.Background())
@@ -181,6 +181,7 @@ func (d *Listener) admit() {
 			raw.Close()
 			d.release()
 		} else if st := d.strangers.add(cost, interrupt(raw)); secure {
+			d.handshakes.charge(usualCost)
 			d.feeders.Go(func() { d.handshake(raw, st) })
 		} else {
 			s := newSocket(raw)

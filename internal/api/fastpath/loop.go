@@ -101,7 +101,7 @@ func (l *loop) Turn(news []poll.Event) (more bool) {
 		c.socket.Note(news[i])
 	}
 	l.Output()
-	l.attendAll(l.stirred, (*conn).advance)
+	l.attendAll(l.stirred, (*conn).warm, (*conn).advance)
 	l.stirred = l.stirred[:0]
 	due := phase != serving || l.now.Sub(l.swept) >= sweepEvery
 	if due && len(news) < poll.MaxNews || phase == aborting { // unread news may be a request that came in time
@@ -130,7 +130,7 @@ func (l *loop) Output() {
 	posted := l.posted
 	l.posted = l.spare[:0]
 	l.mu.Unlock()
-	l.attendAll(posted, (*conn).resume)
+	l.attendAll(posted, (*conn).warmPosted, (*conn).resume)
 	l.spare = posted
 }
 

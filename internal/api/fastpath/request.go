@@ -4,11 +4,13 @@ package fastpath
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 )
 
 const (
@@ -25,11 +27,13 @@ var (
 
 // A request points into the bytes that it was parsed from.
 type request struct {
-	database, authorization, key, body []byte
+	database, authorization, key, id, body []byte
 
 	kind   database.Kind
-	client database.Client
+	client stock.Client
+	own    bool // see admission.ClientHeader
 	close  bool
+	traced bool
 	size   int // head and body
 }
 
@@ -67,8 +71,12 @@ func parse(b []byte, maxBody int64) (r request, err error) {
 	if len(b) < r.size+length {
 		return r, errShortBody
 	}
+	r.id, r.traced = h.id, h.trace != nil
 	r.authorization, r.key, r.body = h.authorization, h.key, b[r.size:][:length]
-	if r.client = workaround.Identify(h.version, r.kind, r.body); workaround.Follows(r.client, r.body) {
+	if h.client != nil {
+		r.own = true
+	} else if r.client = workaround.Identify(h.version, r.kind, r.body); workaround.Follows(r.client, r.body) ||
+		workaround.RepeatsUnasked(r.client, h.agent) {
 		return r, errForeign
 	}
 	r.size += length
@@ -91,11 +99,11 @@ func (r *request) takeTarget(line []byte) bool {
 }
 
 // headers holds the values that matter. Each is nil until its header is seen.
-type headers struct{ host, length, connection, authorization, key, version []byte }
+type headers struct{ host, length, connection, authorization, key, id, trace, version, client, agent []byte }
 
 func (h *headers) take(line []byte) bool {
 	colon := bytes.IndexByte(line, ':')
-	if colon < 1 || !all(line[:colon], inName) || !all(line[colon:], inValue) {
+	if colon < 1 || !all(line[:colon], inName) || !printable(line[colon:]) {
 		return false
 	}
 	var field *[]byte
@@ -110,15 +118,21 @@ func (h *headers) take(line []byte) bool {
 		field = &h.authorization
 	case equalFold(name, "idempotency-key"):
 		field = &h.key
+	case equalFold(name, "x-request-id"):
+		field = &h.id
+	case equalFold(name, "flotilla-trace"):
+		field = &h.trace
 	case equalFold(name, "x-libsql-client-version"):
 		field = &h.version
+	case equalFold(name, "flotilla-client"):
+		field = &h.client
 	case equalFold(name, "transfer-encoding"), equalFold(name, "expect"),
 		equalFold(name, "upgrade"):
 		return false // these change what follows the head
 	case equalFold(name, "origin"), equalFold(name, "sec-fetch-site"):
 		return false // package api has rules for browsers
 	case equalFold(name, "user-agent"):
-		return !bytes.HasPrefix(bytes.TrimLeft(line[colon+1:], " "), []byte(workaround.DenoAgent)) // and for Deno
+		field = &h.agent
 	default:
 		return true
 	}
@@ -154,8 +168,7 @@ func equalFold(b []byte, lower string) bool {
 
 // Where a byte may stand.
 const (
-	inValue = 1 << iota
-	inName
+	inName = 1 << iota
 	inHost
 	inDatabase
 )
@@ -165,9 +178,6 @@ var classes = func() (table [256]uint8) {
 		for _, c := range members {
 			table[c] |= class
 		}
-	}
-	for c := ' '; c <= '~'; c++ {
-		table[c] = inValue
 	}
 	mark(inName|inHost|inDatabase, "abcdefghijklmnopqrstuvwxyz0123456789-_")
 	mark(inName|inHost, "ABCDEFGHIJKLMNOPQRSTUVWXYZ")
@@ -180,4 +190,18 @@ func all(b []byte, class uint8) bool {
 		class &= classes[c]
 	}
 	return class != 0
+}
+
+// printable reports whether all of b is from ' ' to '~'. A token is most of a head, so it takes eight bytes at a time.
+func printable(b []byte) bool {
+	const each = 0x0101010101010101
+	var outside uint64 // in the top bit of each byte; a carry or a borrow starts only at a byte that is outside
+	for ; len(b) >= 8; b = b[8:] {
+		w := binary.LittleEndian.Uint64(b)
+		outside |= w | (w + each) | (w - ' '*each)
+	}
+	for _, c := range b {
+		outside |= uint64(c | (c + 1) | (c - ' '))
+	}
+	return outside&(0x80*each) == 0
 }

@@ -16,6 +16,8 @@ import (
 const plain = "POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: x:80\r\nAuthorization: Bearer t\r\n" +
 	"idempotency-key:  k \r\nAccept: */*\r\nContent-Length: 4\r\n\r\nbody"
 
+const goDriver = "x-libsql-client-version: libsql-remote-go-1\r\nuser-agent: "
+
 // Each is a change to plain, after which it must be left to net/http.
 var oddities = [][2]string{
 	{"POST", "post"}, {"POST", "GET"}, {"POST", "\r\nPOST"}, {"POST ", "POST  "},
@@ -23,7 +25,7 @@ var oddities = [][2]string{
 	{"pipeline", "cursor"}, {"acme", ""}, {"acme", ".."}, {"acme", "ac%6De"}, {"acme", "a/b"},
 	{"Host: x:80\r\n", ""}, {"x:80", "x/y"}, {"Accept", "Host"}, {"Accept", "Authorization"},
 	{"Accept", "Idempotency-Key"}, {"Accept", "Origin"}, {"Accept", "Sec-Fetch-Site"},
-	{"Accept: */*", "user-agent: Deno/2.9.11"},
+	{"Accept: */*", "user-agent: Deno/2.9.11"}, {"Accept: */*", goDriver + "Go-http-client/2.0"},
 	{"Accept", "Expect"}, {"Accept", "Upgrade"}, {"Accept: */*", "Connection: close, te"},
 	{"Accept: */*", "Transfer-Encoding: chunked"}, {"Accept: */*", "transfer-encoding:"},
 	{"Accept: */*", "Transfer-Encoding : chunked"}, {"Accept: */*", "Content-Length: 4"},
@@ -44,6 +46,9 @@ func TestOnlyPlainRequestsAreTaken(t *testing.T) {
 	}
 	if r, err := parse([]byte(plain+"next"), admission.Small); err != nil || r.size != len(plain) {
 		t.Errorf("%+v, %v", r, err)
+	}
+	if _, err := parse([]byte(strings.Replace(plain, "Accept: */*", goDriver+"Go-http-client/1.1", 1)), admission.Small); err != nil {
+		t.Errorf("Go in HTTP/1.1: %v", err)
 	}
 	for _, o := range oddities {
 		odd := strings.Replace(plain, o[0], o[1], 1)
@@ -82,4 +87,18 @@ func FuzzParseAgreesWithNetHTTP(f *testing.F) {
 			t.Fatalf("%+v against %+v", ours, theirs)
 		}
 	})
+}
+
+func TestPrintableJudgesEveryByteInEveryPlace(t *testing.T) {
+	for _, filler := range []string{" ", "~"} {
+		for at := range 19 {
+			for c := range 256 {
+				b := []byte(strings.Repeat(filler, 19))
+				b[at] = byte(c)
+				if got, want := printable(b), ' ' <= c && c <= '~'; got != want {
+					t.Fatalf("printable(%q) = %v", b, got)
+				}
+			}
+		}
+	}
 }

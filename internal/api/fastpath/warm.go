@@ -46,16 +46,18 @@ func field(of reflect.Value, name string) (v reflect.Value) {
 	return v
 }
 
+// mostFetched bounds what is asked for of a request or a response.
+const mostFetched = 3 << 10
+
 // warm asks for what the connection's next step will use.
 func (c *conn) warm() {
-	const mostInput = 3 << 10
 	prefetch.Value(c.socket)
 	prefetch.Value(c.standing)
 	s, cipher := &c.secured, &c.secured.in
 	if c.state == calling {
 		cipher = &s.out
 	} else if s.input.Kind() == reflect.Slice {
-		prefetch.Span{Addr: s.input.Pointer(), Size: uintptr(min(s.input.Cap(), mostInput))}.Fetch()
+		prefetch.Span{Addr: s.input.Pointer(), Size: uintptr(min(s.input.Cap(), mostFetched))}.Fetch()
 	}
 	if s.state.Size > 0 {
 		s.state.Fetch()
@@ -63,14 +65,22 @@ func (c *conn) warm() {
 	}
 }
 
+// warmPosted is warm for one that was posted. Until then its call may be writing the reply.
+func (c *conn) warmPosted() {
+	// The response is copied, and both bodies are written to as they are freed.
+	prefetch.Slice(c.reply.Body[:min(len(c.reply.Body), mostFetched)])
+	prefetch.Slice(c.exchange.Body[:min(len(c.exchange.Body), 1)])
+	c.warm()
+}
+
 // attendAll takes one step with each connection that the loop still has.
-func (l *loop) attendAll(conns []*conn, step func(*conn, *loop) error) {
+func (l *loop) attendAll(conns []*conn, warm func(*conn), step func(*conn, *loop) error) {
 	for i := -2; i < len(conns); i++ {
 		if i+2 < len(conns) {
 			prefetch.Value(conns[i+2])
 		}
-		if 0 <= i+1 && i+1 < len(conns) {
-			conns[i+1].warm()
+		if 0 <= i+1 && i+1 < len(conns) && conns[i+1].state != gone { // net/http may be reading one that is gone
+			warm(conns[i+1])
 		}
 		if i >= 0 && conns[i].state != gone {
 			l.attend(conns[i], step)

@@ -19,17 +19,11 @@ const batchStart = `{"type":"batch"`
 // A batch is spared the round trip, since that is how transaction() begins.
 func (s *stream) closesAfter(jobs []*job, body []byte) bool {
 	if s.baton == nil && s.peek() == nil && !bytes.HasPrefix(jobs[0].Request, []byte(batchStart)) &&
-		(&database.Call{Kind: database.Socket, Body: body}).Intent().Lingers() {
+		(&database.Call{Kind: database.Socket, Body: body}).Intent().MindsClose() {
 		s.conn.roundTrip()
 	}
 	next := s.peek()
 	return next != nil && next.Type == hrana.MsgCloseStream
-}
-
-// beginsInVain is for the call that ends a new stream. A leader of release 0.1.0 cannot tell that it does.
-func (s *stream) beginsInVain(jobs []*job, body []byte) bool {
-	return s.baton == nil && len(jobs) == 1 && s.conn.server.controller.OldNodes() &&
-		(&database.Call{Kind: database.Socket, Body: body}).Intent().Opens
 }
 
 // roundTrip returns once all is queued that the client had sent when it read what has been written so far.

@@ -36,12 +36,13 @@ const (
 // conn is one socket. Its reader owns the session, its writer sends all messages, and each stream
 // that has requests waiting has a goroutine that runs them.
 type conn struct {
-	server   *Server
-	ws       *websocket.Conn
-	client   Client
-	database string
-	from     *netip.AddrPort
-	account  *admission.Account
+	server    *Server
+	ws        *websocket.Conn
+	client    Client
+	database  string
+	from      *netip.AddrPort
+	ownClient bool
+	account   *admission.Account
 
 	slots chan struct{}  // one for each request in flight
 	out   chan *outgoing // never full, since each message has a slot

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 )
 
 // Hrana 1 is accepted only to refuse its hello, since its one user, the Go driver, shows nothing of an HTTP error.
@@ -30,7 +31,7 @@ import (
 const (
 	hrana1   = "hrana1"
 	noHrana1 = "Hrana 1 is not supported, since its driver can repeat or lose a write. Give the driver this " +
-		"database's https:// or http:// URL: see Upgrade steps in CHANGELOG.md"
+		"database's https:// or http:// URL, or use the driver " + stock.OwnGoClient
 )
 
 var subprotocols = []string{"hrana3", "hrana2", hrana1}
@@ -106,7 +107,9 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string,
 	s.open.Inc()
 	defer s.open.Dec()
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http wrote it
-	newConn(s, ws, database, client, from).serve(cork)
+	c := newConn(s, ws, database, client, from)
+	c.ownClient = admission.IsOwnClient(r.Header)
+	c.serve(cork)
 	return nil
 }
 

@@ -188,10 +188,8 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 	s.grant = jobs[0].grant
 	if jobs[0].Type == hrana.MsgOpenCursor { // which is alone, since its stream takes no other request
 		body = database.MarkCursor(body)
-	} else if last := s.closesAfter(jobs, body); last && s.beginsInVain(jobs, body) {
-		return all(failure(database.ErrBeginsInVain.Code, "%s", database.ErrBeginsInVain.Message))
-	} else {
-		body = database.MarkLast(body, last)
+	} else if s.closesAfter(jobs, body) {
+		body = database.MarkLast(body)
 	}
 	response := s.do(body)
 	if response.Problem != nil {
@@ -263,7 +261,7 @@ func (s *stream) beginBody(size int) []byte {
 
 func (s *stream) do(body []byte) admission.Response {
 	return s.conn.server.controller.Do(&admission.Exchange{
-		Grant: s.grant, Kind: database.Socket, Body: body, From: s.conn.from,
+		Grant: s.grant, Kind: database.Socket, Body: body, From: s.conn.from, OwnClient: s.conn.ownClient,
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 )
 
 // A client that wants only the first of many rows closes its connection, and one that has read them all
@@ -60,8 +60,8 @@ func sqlOf(call []byte) []byte {
 }
 
 // Writer returns where to write the response that [Tracker.Do] has given, in one piece.
-func (t *Tracker) Writer(w http.ResponseWriter, v Visit, client database.Client) http.ResponseWriter {
-	if client != database.Native {
+func (t *Tracker) Writer(w http.ResponseWriter, v Visit, client stock.Client) http.ResponseWriter {
+	if client != stock.Native {
 		return w
 	}
 	t.mu.Lock()

@@ -11,6 +11,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -96,7 +98,7 @@ func (t *Tracker) Closed(conn net.Conn, orderly bool) {
 	t.mu.Unlock()
 	if c.baton != nil {
 		t.o.Controller.Submit(&admission.Exchange{
-			Grant: c.grant, Kind: database.PipelineV3, Body: database.HungUp.Sign(closeCall(c.baton)),
+			Grant: c.grant, Kind: database.PipelineV3, Body: stock.HungUp.Sign(closeCall(c.baton)),
 		}, func(database.Reply) {})
 	}
 }
@@ -149,7 +151,7 @@ func (t *Tracker) bind(v Visit, statement statement, response []byte) []byte {
 		a.rows = statement
 	}
 	baton := hrana.BatonOf(response, cursor)
-	a.bound = database.InTransaction(baton)
+	a.bound = stream.InTransaction(baton)
 	t.mu.Lock()
 	c.last, c.spares = a, c.spares || a.left != noRows
 	if a.bound && a.left == noRows {
@@ -195,7 +197,7 @@ func (t *Tracker) unbind(v Visit, baton, rest []byte) []byte {
 		c.doubted = from.Rows
 		t.mu.Unlock()
 	}
-	return database.MarkGap(bare)
+	return stream.MarkGap(bare)
 }
 
 // begin counts a connection's next call, and notes what that shows of its client.

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
-	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -27,7 +28,7 @@ const (
 )
 
 const leftItsBegin = `this was not run, since its connection went back to the pool just after a BEGIN, as with db.Exec("BEGIN"). ` +
-	"Use db.Begin(): see Upgrade steps in CHANGELOG.md. If a broken network cut that transaction short, send this again"
+	"Use db.Begin(), or the driver " + stock.OwnGoClient + ". If a broken network cut that transaction short, send this again"
 
 // goIndex returns the index in a call, or 0.
 func goIndex(body []byte) int64 {
@@ -47,10 +48,10 @@ func (t *Tracker) doGo(x *admission.Exchange) admission.Response {
 	next := index + 1
 	if bytes.HasPrefix(body, []byte(goBegin)) {
 		next = laterIndex(index, begun)
-	} else if !intent.Begins() && (baton == nil || string(baton) == database.Unbegun) {
+	} else if !intent.Begins() && (baton == nil || string(baton) == stream.UnbegunBaton) {
 		return t.refuseStray(x, index, intent)
 	}
-	r := t.send(x, database.GoDriver, body)
+	r := t.send(x, stock.GoDriver, body)
 	switch {
 	case r.Problem != nil:
 	case bytes.HasPrefix(r.Body, []byte(`{"results":[{"type":"ok"`)):
@@ -66,19 +67,19 @@ func laterIndex(index, state int64) int64 {
 	return max(time.Now().UnixMilli(), index/perMilli+1)*perMilli + state
 }
 
-func (t *Tracker) refuseStray(x *admission.Exchange, index int64, intent database.Intent) admission.Response {
+func (t *Tracker) refuseStray(x *admission.Exchange, index int64, intent stock.Intent) admission.Response {
 	var w hrana.Writer
 	w.Reset(nil, false)
 	ends, code := intent.Statements == 1 && intent.MayEnd, hrana.CodeNotApplied
 	if ends { // which must not seem to tell of a transaction
-		code = database.ErrBeginsInVain.Code
+		code = stock.CodeMisuse
 	}
 	w.Fail(code, leftItsBegin)
-	baton := []byte(database.Unbegun)
+	baton := []byte(stream.UnbegunBaton)
 	switch {
 	case ends:
 		// The leader holds back the writes of the pool's other connections until it hears of this.
-		t.tell(x.Grant, database.GoDriver, x.Body)
+		t.tell(x.Grant, stock.GoDriver, x.Body)
 		baton = nil
 	case index%perMilli == begun:
 		// An error carries no index, but the driver takes one from any result.

@@ -5,37 +5,51 @@ import (
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 // VersionHeader is where the native client and the Go driver name themselves.
 const VersionHeader = "X-Libsql-Client-Version"
 
-// DenoAgent begins the User-Agent of Deno, whose fetch repeats calls as a browser does: see api/once.go.
-const DenoAgent = "Deno/"
+// RepeatsUnasked reports whether the runtime of a client with that User-Agent may send a call twice: see api/once.go.
+// Deno's fetch does, as a browser's. Go does only in HTTP/2, which a proxy may speak to it unseen. But Go's own
+// User-Agent names the protocol, and any other leaves that open.
+func RepeatsUnasked(c stock.Client, agent []byte) bool {
+	return bytes.HasPrefix(agent, []byte("Deno/")) || c == stock.GoDriver && string(agent) != "Go-http-client/1.1"
+}
 
 // Both clients that are followed put their baton first, even if it is null.
 const batonFirst = `{"baton":`
 
-// Identify tells a call's client by the value of its VersionHeader, and by its body.
-func Identify(version []byte, kind database.Kind, body []byte) database.Client {
+// Named returns the client that names itself by that value of VersionHeader.
+func Named(version []byte) stock.Client {
 	switch rest, named := bytes.CutPrefix(version, []byte("libsql-remote-")); {
 	case named && bytes.HasPrefix(rest, []byte("go")):
-		return database.GoDriver
+		return stock.GoDriver
 	case named:
-		return database.Native
-	case kind == database.PipelineV2:
-	case isNative(body):
-		return database.Native
-	case isServerless(kind, body):
-		return database.Serverless
+		return stock.Native
 	}
-	return database.AnyClient
+	return stock.AnyClient
 }
 
-// Follows reports whether a call needs a Tracker. For the others, [database.Client.Sign] is enough.
-func Follows(c database.Client, body []byte) bool {
-	return c == database.Native || c == database.Serverless || c == database.GoDriver && followsGo(body)
+// Identify tells a call's client by the value of its VersionHeader, and by its body.
+func Identify(version []byte, kind database.Kind, body []byte) stock.Client {
+	switch named := Named(version); {
+	case named != stock.AnyClient:
+		return named
+	case kind == database.PipelineV2:
+	case isNative(body):
+		return stock.Native
+	case isServerless(kind, body):
+		return stock.Serverless
+	}
+	return stock.AnyClient
+}
+
+// Follows reports whether a call needs a Tracker. For the others, [stock.Client.Sign] is enough.
+func Follows(c stock.Client, body []byte) bool {
+	return c == stock.Native || c == stock.Serverless || c == stock.GoDriver && followsGo(body)
 }
 
 // isNative knows that client behind a proxy that drops its header: no other ends a batch with this field.

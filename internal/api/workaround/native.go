@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
-	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
-	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // The native client decides from a statement's text whether to close its stream, and for a prepared one it
@@ -19,11 +19,11 @@ const closeLast = `,{"type":"close"}]}`
 const closesTransaction = "this statement was not run, since the client would close its stream in the " +
 	"middle of a transaction. Prepare a statement after BEGIN if it is to run() there, and begin with BEGIN, not SAVEPOINT"
 
-// If a transaction's COMMIT and ROLLBACK are both lost, this client sends its later writes into that transaction,
-// and no node can always tell. So it gets one that may write only if its URL asks for that.
+// If a transaction's COMMIT and ROLLBACK are both lost, this client sends its later statements into that transaction,
+// and no node can always tell. So it gets one only if its URL asks for that.
 const noTransactions = "this client's interactive transactions are refused, since a broken connection can leave it in " +
-	"one, which loses its later writes. Send the transaction whole with exec(), or use @libsql/client, or accept " +
-	"that with ?transactions=yes in the URL: see Upgrade steps in CHANGELOG.md"
+	"one, which loses its later writes and makes its reads stale. Send the transaction whole with exec(), or use " +
+	stock.OwnClients + ", or accept that with ?transactions=yes in the URL"
 
 func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	x := v.Exchange
@@ -34,9 +34,8 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	}
 	// Its statements come as a batch, get_autocommit, and perhaps close.
 	intent, statement := intentOf(x.Kind, body), statementOf(v, rest) // now, or the call would be held twice
-	if intent.Opens && intent.Opener != sqlite.BeginReadOnly && !x.Grant.ReadOnly() &&
-		v.Request.URL.Query().Get("transactions") != "yes" {
-		x.Body = database.Native.Sign(body)
+	if intent.Opens && v.Request.URL.Query().Get("transactions") != "yes" {
+		x.Body = stock.Native.Sign(body)
 		r = t.bar(x, noTransactions)
 	} else if work, closes := bytes.CutSuffix(body, []byte(`,{"type":"get_autocommit"}`+closeLast)); closes {
 		r = t.doClosing(x, intent, baton, body, work)
@@ -44,7 +43,7 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 			r.Body = leaveWithStream(r.Body)
 		}
 	} else {
-		r = t.send(x, database.Native, body)
+		r = t.send(x, stock.Native, body)
 	}
 	if r.Problem == nil {
 		r.Body = t.bind(v, statement, r.Body)
@@ -54,20 +53,20 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 
 // doClosing keeps the stream open if the client would go on with its transaction. work is the call up to
 // the end of its batch.
-func (t *Tracker) doClosing(x *admission.Exchange, intent database.Intent, baton, body, work []byte) admission.Response {
-	inTransaction := database.InTransaction(baton)
+func (t *Tracker) doClosing(x *admission.Exchange, intent stock.Intent, baton, body, work []byte) admission.Response {
+	inTransaction := stream.InTransaction(baton)
 	switch {
 	case inTransaction && !intent.MayEnd, !inTransaction && intent.Opens:
-		return t.o.Controller.AnswerUnsent(x, failAndStay(baton, database.ErrBeginsInVain.Code, closesTransaction))
+		return t.o.Controller.AnswerUnsent(x, failAndStay(baton, stock.CodeMisuse, closesTransaction))
 	case !inTransaction || intent.NeedsNoTransaction():
-		return t.send(x, database.Native, body)
+		return t.send(x, stock.Native, body)
 	}
 	// After a COMMIT that fails or is in doubt, the application may send it again, or ROLLBACK, or go on.
-	r := t.send(x, database.Native, slices.Concat(work, []byte(`,{"type":"get_autocommit"}]}`)))
+	r := t.send(x, stock.Native, slices.Concat(work, []byte(`,{"type":"get_autocommit"}]}`)))
 	if r.Problem != nil {
 		return r
 	}
-	if baton = database.AfterCommit(baton, hrana.BatonOf(r.Body, false)); baton == nil {
+	if baton = stream.AfterCommit(baton, hrana.BatonOf(r.Body, false)); baton == nil {
 		r.Body = hrana.Extend(r.Body, nil, func(w *hrana.Writer) { w.OK(hrana.Close) })
 		return r
 	}
@@ -106,6 +105,6 @@ func firstError(response []byte) *hrana.Error {
 			}
 		}
 	}
-	return &hrana.Error{Code: database.ErrBeginsInVain.Code,
+	return &hrana.Error{Code: stock.CodeMisuse,
 		Message: "the statement has run, but the transaction is still open; send COMMIT or ROLLBACK"}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -25,24 +27,17 @@ const StreamPath = "stream/"
 const maxURLBaton = 1024
 
 const noPublicURL = "this client can stay within a transaction only if the node knows the URL under which " +
-	"it is called. Start the nodes with --public-url: see Upgrade steps in CHANGELOG.md"
+	"it is called. Start the nodes with --public-url, or use " + stock.OwnClients
 
 func (t *Tracker) doServerless(v Visit) admission.Response {
 	x, origin := v.Exchange, t.origin(v)
 	body, cursor := x.Body, x.Kind == database.Cursor
 	baton, rest, ok := cutBaton(body)
 	if ok && baton == nil && v.URLBaton != "" {
-		baton = database.MarkGap([]byte(v.URLBaton))
+		baton = stream.MarkGap([]byte(v.URLBaton))
 		body = withBaton(baton, rest)
 	}
-	// At a leader of release 0.1.0, no BEGIN frees a stream.
-	if ok && t.o.Controller.OldNodes() && database.IsCutShort(baton) {
-		if intent := intentOf(x.Kind, database.Serverless.Sign(body)); intent.Statements == 1 && intent.Begins() {
-			t.tell(x.Grant, database.AnyClient, closeCall(baton))
-			body = append([]byte(batonFirst+"null"), rest...)
-		}
-	}
-	x.Body = database.Serverless.Sign(body)
+	x.Body = stock.Serverless.Sign(body)
 	if origin == "" && intentOf(x.Kind, x.Body).Opens {
 		return t.bar(x, noPublicURL)
 	}
@@ -52,7 +47,7 @@ func (t *Tracker) doServerless(v Visit) admission.Response {
 	}
 	root := origin + "/db/" + x.Grant.Database
 	switch baton = hrana.BatonOf(r.Body, cursor); {
-	case database.InTransaction(baton) && len(baton) <= maxURLBaton:
+	case stream.InTransaction(baton) && len(baton) <= maxURLBaton:
 		r.Body = hrana.Redirect(r.Body, cursor, baton, root+"/"+StreamPath+string(baton))
 	case v.URLBaton != "":
 		r.Body = hrana.Redirect(r.Body, cursor, baton, root)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 )
 
 func TestOriginIsKnownOrEmpty(t *testing.T) {
@@ -61,7 +62,7 @@ func TestOtherClientsAreNotTakenForServerless(t *testing.T) {
 		`{"requests":[{"type":"sequence","sql":"BEGIN"},{"type":"get_autocommit"}]}`,
 		`{"baton":null,"requests":[{"type":"sequence","sql":"BEGIN"}]}`,
 	} {
-		if client := Identify(nil, database.PipelineV3, []byte(body)); client != database.AnyClient {
+		if client := Identify(nil, database.PipelineV3, []byte(body)); client != stock.AnyClient {
 			t.Errorf("%s is from client %d", body, client)
 		}
 	}

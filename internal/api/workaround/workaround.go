@@ -1,6 +1,6 @@
 // Package workaround keeps three stock clients within their transactions. All lose track of one in
 // ways that only the node which accepts their calls can see: by a call's URL, or by its connection. The
-// workarounds that need neither are in database/workarounds.go.
+// workarounds that need neither are in package database/stock.
 //
 // Each call of such a client gets a [Visit], which may change it, answer it, and change its response.
 // No other call pays for any of this. journal/decisions/client-transactions.md has the options and their numbers.
@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -64,26 +65,29 @@ type Visit struct {
 }
 
 // Do is [admission.Controller.Do] with the workarounds for the call's client, which it returns too.
-func (t *Tracker) Do(v Visit) (admission.Response, database.Client) {
+func (t *Tracker) Do(v Visit) (admission.Response, stock.Client) {
 	x := v.Exchange
+	if x.OwnClient {
+		return t.o.Controller.Do(x), stock.AnyClient
+	}
 	client := Identify([]byte(v.Request.Header.Get(VersionHeader)), x.Kind, x.Body)
 	if v.URLBaton != "" {
-		client = database.Serverless
+		client = stock.Serverless
 	}
 	switch {
-	case x.Key != "" && !database.IsStreamKey(x.Key): // it opens and closes its stream, and a repeat must have the same bytes
-		return t.o.Controller.Do(x), database.AnyClient
-	case client == database.Native:
+	case x.Key != "" && !database.IsStreamKey(x.Key): // a repeat must have the same bytes
+		return t.o.Controller.Do(x), stock.AnyClient
+	case client == stock.Native:
 		return t.doNative(v), client
-	case client == database.GoDriver && followsGo(x.Body) && !t.o.Controller.OldNodes(): // which would leave its index odd
+	case client == stock.GoDriver && followsGo(x.Body):
 		return t.doGo(x), client
-	case client == database.Serverless:
+	case client == stock.Serverless:
 		return t.doServerless(v), client
 	}
 	return t.send(x, client, x.Body), client
 }
 
-func (t *Tracker) send(x *admission.Exchange, client database.Client, body []byte) admission.Response {
+func (t *Tracker) send(x *admission.Exchange, client stock.Client, body []byte) admission.Response {
 	x.Body = client.Sign(body)
 	return t.o.Controller.Do(x)
 }
@@ -91,14 +95,14 @@ func (t *Tracker) send(x *admission.Exchange, client database.Client, body []byt
 // bar is [admission.Controller.Bar]. The leader must learn of a PRAGMA foreign_keys = OFF that is refused with the call.
 func (t *Tracker) bar(x *admission.Exchange, why string) admission.Response {
 	if intentOf(x.Kind, x.Body).LeavesKeysOff() {
-		t.tell(x.Grant, database.AnyClient,
+		t.tell(x.Grant, stock.AnyClient,
 			[]byte(`{"requests":[{"type":"sequence","sql":"PRAGMA foreign_keys = OFF"},{"type":"close"}]}`))
 	}
 	return t.o.Controller.Bar(x, why)
 }
 
 // tell sends a pipeline whose response is for nobody.
-func (t *Tracker) tell(grant admission.Grant, client database.Client, body []byte) {
+func (t *Tracker) tell(grant admission.Grant, client stock.Client, body []byte) {
 	r := t.send(&admission.Exchange{Grant: grant, Kind: database.PipelineV3}, client, body)
 	r.Hold.Release()
 }
@@ -106,7 +110,7 @@ func (t *Tracker) tell(grant admission.Grant, client database.Client, body []byt
 // EndTransaction is for a call that cannot be read. If its start has a baton, no COMMIT may go on without it.
 func (t *Tracker) EndTransaction(grant admission.Grant, call io.Reader) {
 	if baton := hrana.FindBaton(io.LimitReader(call, admission.Small), admission.Small); baton != nil {
-		t.tell(grant, database.HungUp, closeCall(baton))
+		t.tell(grant, stock.HungUp, closeCall(baton))
 	}
 }
 
@@ -115,6 +119,6 @@ func closeCall(baton []byte) []byte {
 	return append(hrana.AppendString([]byte(batonFirst), baton), `,"requests":[{"type":"close"}]}`...)
 }
 
-func intentOf(kind database.Kind, body []byte) database.Intent {
+func intentOf(kind database.Kind, body []byte) stock.Intent {
 	return (&database.Call{Kind: kind, Body: body}).Intent()
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
 )
 
 func TestACrashJustAfterABaseLeavesNoGapBeforeIt(t *testing.T) {
@@ -50,5 +52,61 @@ func TestACrashJustAfterABaseLeavesNoGapBeforeIt(t *testing.T) {
 				w.want(OK)
 			})
 		})
+	}
+}
+
+func TestAViewFromBeforeABaseShowsNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		g, packs := w.groups[0], w.archive.Packs(nil)
+		w.writeForGood(g)
+		view, err := packs.View(t.Context(), time.Now())
+		must(t, err)
+		for len(w.objects(".base")) < 2 {
+			w.write(g, 100_000)
+			time.Sleep(packEvery)
+		}
+		h, err := w.archive.History(t.Context(), g.Database, view)
+		if must(t, err); len(h.Ranges()) != 1 {
+			t.Errorf("it has the ranges %+v", h.Ranges())
+		}
+	})
+}
+
+// After a reboot of all machines one node ends its watch first, and its peers hear of that a moment later.
+func TestALeaderThatIsAdmittedFirstWaitsForWhatOnlyItsFollowerHas(t *testing.T) {
+	afterOneWrite(t, func(t *testing.T, w *world, g *group) {
+		const watch = 35 * time.Second
+		time.Sleep(packEvery)
+		w.barred = true
+		for i, n := range w.nodes {
+			n.stop()
+			w.start(i)
+		}
+		w.write(g, 100)
+		w.write(g, 100)
+		w.freeLog(g)
+		w.set(func() { g.moved = true })
+		w.crash(0)
+		w.elect(g, 0)
+		time.AfterFunc(watch, w.nodes[0].Admit)
+		time.AfterFunc(watch+3*time.Second, w.nodes[1].Admit)
+		time.Sleep(watch + time.Minute)
+		w.wantWhole()
+	})
+}
+
+func TestABaseThatIsDueWaitsUntilAHoleIsMendedOrGivenUp(t *testing.T) {
+	d := &database{base: soundBase, logged: 2 * minLogs, head: backup.Point{Index: 5, Changed: 5}, documented: new(uint64)}
+	d.Name, d.owed = "db", backup.Point{Index: 7, Changed: 7, Content: 1}
+	if d.nextBaseJob(time.Now()) != nil {
+		t.Error("a base would follow the hole")
+	}
+	givenUp, hopeless, mended := *d, *d, *d
+	givenUp.base, hopeless.failedMends, mended.head = brokenOff, 100, d.owed
+	for what, d := range map[string]*database{"given up": &givenUp, "tried for long": &hopeless, "mended": &mended} {
+		if d.nextBaseJob(time.Now()) == nil {
+			t.Errorf("no base is made once the hole has been %s", what)
+		}
 	}
 }

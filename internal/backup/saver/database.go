@@ -42,6 +42,8 @@ type database struct {
 	unlisted bool
 	// owed is a state that no pack is going to bring the chain to, unless one has.
 	owed backup.Point
+	// failedMends counts those that have found no changes to continue the head with, just after an outage.
+	failedMends int
 	// released is what the node has been told that it need not keep.
 	released uint64
 	// queued counts the packs with its changes that are on their way.
@@ -150,7 +152,7 @@ func (d *database) extend(logs ...backup.Object) {
 			d.wantPlan()      // which checks that joint
 			d.unlisted = true // in case one is under way
 		}
-		d.head = d.ahead[i].To
+		d.head, d.failedMends = d.ahead[i].To, 0
 		d.creditHead()
 	}
 	d.ahead = slices.DeleteFunc(d.ahead, func(o backup.Object) bool { return o.To.Index <= d.head.Index })
@@ -200,14 +202,21 @@ func (d *database) nextLightJob(now time.Time) job {
 		return (*Saver).plan
 	case !d.hasDocument():
 		return (*Saver).saveDocument
-	case d.base == soundBase && !d.has(d.owed):
+	case d.wantsMend():
 		return (*Saver).mend
 	}
 	return nil
 }
 
+func (d *database) wantsMend() bool { return d.base == soundBase && !d.has(d.owed) }
+
+// mayYetBeMended reports a hole that a base would make last. Beside a store that keeps failing, none is ever brokenOff.
+func (d *database) mayYetBeMended() bool {
+	return d.wantsMend() && time.Duration(d.failedMends)*retryAfter < handoverTime
+}
+
 func (d *database) nextBaseJob(now time.Time) job {
-	if !d.tenant() || !d.plan.wantedAt.IsZero() || !d.hasDocument() {
+	if !d.tenant() || !d.plan.wantedAt.IsZero() || !d.hasDocument() || d.mayYetBeMended() {
 		return nil
 	}
 	if d.base != soundBase || d.logged > max(2*d.File.Size, minLogs) ||
@@ -236,7 +245,7 @@ func (s *Saver) scan() {
 			if r.Current {
 				led[r.Group] = s.see(r, at, p.began)
 			}
-			p.tenant, p.retains, p.applied = r.Name != "", r.Retains, r.Applied
+			p.name, p.tenant, p.retains, p.applied = r.Name, r.Name != "", r.Retains, r.Applied
 			if r.Deleted && p.deleted.IsZero() {
 				p.deleted = cmp.Or(s.scannedAt, s.started)
 			}
@@ -251,6 +260,7 @@ type presence struct {
 	began   time.Time // before its database did, if that is known
 	deleted time.Time // before it was seen to be Deleted, or zero
 
+	name            string
 	tenant, retains bool
 	applied         uint64
 }
@@ -270,7 +280,7 @@ func (s *Saver) see(r Replica, at, began time.Time) *database {
 		d = &database{Replica: r, since: at, inherited: seen.Point, owed: seen.Point, fileSavedAt: began, documentSavedAt: began}
 		d.wantPlan()
 	}
-	d.Position, d.Revision, d.now = r.Position, r.Revision, seen
+	d.Position, d.Revision, d.Overtaken, d.now = r.Position, r.Revision, r.Overtaken, seen
 	d.credit(seen)
 	return d
 }

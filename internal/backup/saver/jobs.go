@@ -191,7 +191,7 @@ func (d *database) adopt(h *backup.History) {
 		d.logged += o.Size
 	}
 	if d.baseAt = time.UnixMicro(chain[0].To.Time); chain.End().Index > d.head.Index {
-		d.head = chain.End()
+		d.head, d.failedMends = chain.End(), 0
 	}
 	d.creditHead()
 	d.extend()
@@ -331,7 +331,7 @@ func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 			d.first = o
 		}
 		if to.Index > d.head.Index {
-			d.head = to
+			d.head, d.failedMends = to, 0
 		}
 		if was.base == brokenOff || was.base == noBase && was.bytes > was.document.Size {
 			d.wantPlan() // to count the gap

@@ -36,10 +36,15 @@ func (s *Saver) mend(ctx context.Context, d *database, was database) error {
 	s.update(func() {
 		if o != nil {
 			d.mended(*o)
+			s.urged.since = time.Now()
 			return
 		}
 		d.wantPlan()
-		if d.plan.lastResort = true; early || time.Since(s.awayAt) < handoverTime {
+		afterOutage := time.Since(s.awayAt) < handoverTime
+		if afterOutage {
+			d.failedMends++
+		}
+		if d.plan.lastResort = true; early || afterOutage {
 			d.resumeAt = time.Now().Add(retryAfter)
 		} else if last {
 			d.base = brokenOff
@@ -110,7 +115,7 @@ func (s *Saver) MendFrom(ctx context.Context, group uint64, head backup.Point) (
 	joins := func(run *commit.Run) bool {
 		return run.From.Index == head.Index || head.Lasts(s.archive.Point(run.From))
 	}
-	run, done, err := s.readChanges(ctx, group, head.Index, joins)
+	run, done, err := s.readChanges(ctx, group, head.Index, joins, nil)
 	defer done()
 	put := func() (backup.Object, error) { return s.archive.PutLog(ctx, head, run) }
 	if err != nil || !joins(run) {
@@ -137,14 +142,16 @@ func (s *Saver) contradicts(logged commit.Position, head backup.Point) bool {
 }
 
 // readChanges is [Source.ReadChanges] for one change at least, if there is any and its start is of use. The caller
-// must call done when it no longer needs the run.
-func (s *Saver) readChanges(ctx context.Context, group, after uint64, ofUse func(*commit.Run) bool) (
+// must call done when it no longer needs the run. It waits for another large read only until giveUp is closed.
+func (s *Saver) readChanges(ctx context.Context, group, after uint64, ofUse func(*commit.Run) bool, giveUp <-chan struct{}) (
 	_ *commit.Run, done func(), _ error) {
 	run, err := s.o.Source.ReadChanges(ctx, group, after, mendBytes)
 	if err != nil || run.Size > 0 || !ofUse(run) {
 		return run, func() {}, err
 	}
-	s.largeMend <- struct{}{}
+	if !s.largeMend.lockUnless(giveUp) {
+		return nil, func() {}, errors.New("a large change is on its way to the store")
+	}
 	run, err = s.o.Source.ReadChanges(ctx, group, after, largeMendBytes)
-	return run, func() { <-s.largeMend }, err
+	return run, s.largeMend.Unlock, err
 }

@@ -32,11 +32,14 @@ type queued struct {
 }
 
 // An amount is the size of some packs.
-type amount struct{ bytes, sections int64 }
+type amount struct{ bytes, onDisk, sections int64 }
 
 func (a *amount) add(times int64, packs ...*backup.Pack) {
 	for _, p := range packs {
 		a.bytes, a.sections = a.bytes+times*p.Size, a.sections+times*int64(p.Sections())
+		if !p.Unspooled {
+			a.onDisk += times * p.Size
+		}
 	}
 }
 
@@ -88,32 +91,50 @@ func (s *Saver) syncWaiting() {
 	held := !s.mayWrite() || s.chores[uploading].err != nil || len(waiting) > 0 && time.Since(waiting[0].began) > 2*packEvery
 	s.mu.Unlock()
 	for _, q := range waiting {
-		if held && !q.synced {
+		if held && !q.synced && !q.Unspooled {
 			q.synced = s.spool.Sync(q.Pack) == nil
 		}
 	}
 }
 
+// spoolRuns makes a pack. If the disk does not take that and the store works, it waits in memory, up to as much as
+// the buffer holds.
 func (s *Saver) spoolRuns(runs []*commit.Run) (*backup.Pack, error) {
 	spare, reserved := s.o.Spare(), s.reserve.Size()
+	var waiting amount
 	s.mu.Lock()
 	room := s.spoolRoom(spare + reserved)
-	full, conflict := room <= 0 || s.spooled.sections >= maxSections, s.conflict != nil
-	s.mu.Unlock()
-	s.reserve.Shrink(room)
-	switch {
-	case conflict:
-		return nil, nil
-	case full:
-		s.tidyNow.ring()
-		return nil, errors.New("it has no room, so changes are saved from the log while that has them")
+	tooMany, conflict, stalled := s.spooled.sections >= maxSections, s.conflict != nil, s.stalled()
+	resuming := s.resuming()
+	for _, q := range s.queue {
+		waiting.add(1, q.Pack)
 	}
-	return s.spool.Add(runs)
+	s.mu.Unlock()
+	if resuming { // the reserve may be all that has some changes, and is about to be read
+		room -= reserved
+	} else {
+		s.reserve.Shrink(room)
+	}
+	if conflict {
+		return nil, nil
+	}
+	err := errors.New("it has no room, so changes are saved from the log while that has them")
+	if room > 0 && !tooMany {
+		var p *backup.Pack
+		if p, err = s.spool.Add(runs); err == nil {
+			return p, nil
+		}
+	}
+	if !tooMany && !stalled && waiting.bytes-waiting.onDisk < bufferSize {
+		return s.spool.AddUnspooled(runs), nil
+	}
+	s.tidyNow.ring()
+	return nil, err
 }
 
 // spoolRoom returns how much more the node's own packs may take, given what the rest of the disk can spare. It needs s.mu.
 func (s *Saver) spoolRoom(spare int64) int64 {
-	taken := s.spooled.bytes + s.leftover
+	taken := s.spooled.onDisk + s.leftover
 	s.spoolLimit = min(s.o.SpoolLimit, (spare+taken)/2)
 	return s.spoolLimit - taken
 }
@@ -155,6 +176,7 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 			s.queue, s.uploaded = slices.Delete(s.queue, 0, 1), append(s.uploaded, sent)
 			s.spooled.add(-1, q.Pack)
 			s.spooled.add(1, sent)
+			s.urged.since = time.Now()
 			sent.Logs(func(group uint64, o backup.Object) {
 				if d := s.databases[group]; d != nil {
 					d.extend(o)
@@ -168,6 +190,7 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 				s.tidyNow.ring()
 			}
 		})
+		q = nil // an unspooled pack has its changes, and the next may be long in coming
 	}
 }
 
@@ -175,7 +198,8 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 func (s *Saver) regroupDue() bool {
 	var size amount
 	size.add(1, s.uploaded...)
-	return size.bytes > 0 && (size.bytes >= min(regroupBytes, s.spoolLimit/2) || size.sections >= regroupSections ||
+	large := size.bytes >= regroupBytes || size.sections >= regroupSections || size.onDisk >= max(s.spoolLimit/2, 1)
+	return size.bytes > 0 && (large ||
 		time.Since(time.UnixMicro(s.uploaded[0].Time)) >= regroupAfter ||
 		s.uploaded[0].Time <= s.lostPack.at.UnixMicro()) // the spool still has it
 }
@@ -210,16 +234,31 @@ func (s *tidier) tidy(ctx context.Context) {
 		if err != nil {
 			pause = packEvery
 		}
-		s.witnessFor(ctx, pause)
+		s.witnessFor(ctx, pause, err == nil && s.atRest(view))
 	}
 }
 
-// witnessFor passes tidy's pause. Meanwhile it gives a witness to the node's first and last packs in the archive,
-// once they have been so for a while. A busy node's last is soon followed by another, and needs none.
-func (s *tidier) witnessFor(ctx context.Context, pause time.Duration) {
-	for until := time.Now().Add(pause); time.Now().Before(until); {
+// atRest reports whether a look has left nothing for the next to follow up.
+func (s *tidier) atRest(view *backup.PackView) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.alarmDue && len(s.unmarked) == 0 && view.Doubt == 0 && len(view.Missing) == 0 && s.archive.IdleFor() > restAfter
+}
+
+// witnessFor passes tidy's pause, which is longer while the node stays at rest. Meanwhile it gives a witness to the
+// node's first and last packs in the archive, once they have been so for a while. A busy node's last is soon followed by
+// another, and needs none.
+func (s *tidier) witnessFor(ctx context.Context, pause time.Duration, atRest bool) {
+	began := time.Now()
+	left := func() time.Duration {
+		if atRest && s.archive.IdleFor() > restAfter {
+			return watchAtRestEvery - time.Since(began)
+		}
+		return pause - time.Since(began)
+	}
+	for left() > 0 {
 		select {
-		case <-time.After(min(packEvery, time.Until(until))):
+		case <-time.After(min(packEvery, left())):
 		case <-s.tidyNow:
 			return
 		case <-ctx.Done():
@@ -242,10 +281,14 @@ func (s *tidier) witnessFor(ctx context.Context, pause time.Duration) {
 
 // inspectPacks compares the archive's packs with those that the node has put there.
 func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
-	s.mu.Lock()
-	packs, uploaded := s.packs, s.uploaded
-	s.mu.Unlock()
-	view, err := s.viewWithoutRegrouped(ctx, packs)
+	var uploaded []*backup.Pack
+	var since time.Time
+	s.update(func() { // these plans share the view
+		uploaded, since = s.uploaded, time.Now()
+		s.planInTurn()
+		s.lookForRollback()
+	})
+	view, err := s.viewWithoutRegrouped(ctx, s.nearPacks(), since)
 	if err != nil {
 		return nil, err
 	}
@@ -276,8 +319,6 @@ func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 		if s.alarmDue {
 			s.alarm()
 		}
-		s.planInTurn()
-		s.lookForRollback()
 		s.doubt, s.missing = view.Doubt, len(view.Missing)
 	})
 	return view, s.tendMarkers(ctx, view)
@@ -285,8 +326,8 @@ func (s *tidier) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 
 // viewWithoutRegrouped first deletes what is left of the packs that the node has regrouped. A deletion may have failed,
 // or an upload that it had given up and repeated may have landed since. The numbers after that would look like a loss.
-func (s *tidier) viewWithoutRegrouped(ctx context.Context, packs *backup.Packs) (*backup.PackView, error) {
-	view, err := packs.View(ctx, time.Now())
+func (s *tidier) viewWithoutRegrouped(ctx context.Context, packs *backup.Packs, since time.Time) (*backup.PackView, error) {
+	view, err := packs.View(ctx, since)
 	if err != nil {
 		return nil, err
 	}

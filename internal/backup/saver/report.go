@@ -116,6 +116,14 @@ func (a *attempt) end(err error) bool {
 	return err != nil
 }
 
+// runsFor is zero unless it is under way.
+func (a *attempt) runsFor() time.Duration {
+	if a.began.After(a.ended) {
+		return time.Since(a.began)
+	}
+	return 0
+}
+
 // state is OK after one failure that may pass. Any election causes some.
 func (a *attempt) state() State {
 	for _, lasting := range []error{backup.ErrKey, store.ErrRefused, store.ErrURL, disk.ErrUnknownFormat} {
@@ -158,7 +166,7 @@ func (s *Saver) attempt(c chore, do func() error) error {
 	return err
 }
 
-// Report looks at the node's databases anew, and wakes none.
+// Report is [Saver.Glance] after a new look at the archive.
 func (s *Saver) Report(ctx context.Context) Report {
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, reportWait)
@@ -174,6 +182,13 @@ func (s *Saver) Report(ctx context.Context) Report {
 		}
 	})
 	s.await(ctx, func() bool { return !stale(readingKey) })
+	return s.Glance(ctx)
+}
+
+// Glance looks at the node's databases anew, and wakes none. It asks nothing of the store, so it may be called often.
+func (s *Saver) Glance(ctx context.Context) Report {
+	ctx, cancel := context.WithTimeout(ctx, reportWait)
+	defer cancel()
 	if s.Archive() != nil {
 		s.scan()
 	}
@@ -212,12 +227,14 @@ func (r *Report) note(state State, format string, args ...any) {
 func (s *Saver) reportChores(r *Report) {
 	if s.conflict != nil {
 		r.note(Conflict, "the archive is not this cluster's alone: %v", s.conflict)
+	} else if s.barred {
+		r.note(Behind, "it has just started, and changes wait until it has seen that no other cluster is alive in the archive")
 	}
 	for c, a := range s.chores {
 		r.note(a.stateBeside(s.chores[readingKey]), "%s: %v", choreNames[c], a.err)
 	}
-	if a := s.chores[readingKey]; a.began.After(a.ended) && time.Since(a.began) > silentAfter {
-		r.note(Behind, "the store has not answered for %v", time.Since(a.began).Round(time.Second))
+	if silent := s.chores[readingKey].runsFor(); silent > silentAfter {
+		r.note(Behind, "the store has not answered for %v", silent.Round(time.Second))
 	}
 	if s.deleted.verifiedAt.Before(s.verifyFrom) {
 		r.Unverified++

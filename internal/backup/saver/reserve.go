@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/commit"
@@ -12,28 +11,49 @@ import (
 
 // A log cannot keep what is unsaved for long, and a leader's memory or spool would then be its only holder. So replicas
 // copy that from their logs into a [backup.Reserve], where a mend finds it if the leader dies. They do so when their own
-// store fails, when the leader is late for whatever reason, and when the log needs its room.
+// store fails, when the leader is late for whatever reason, and before they let go of a change (letgo.go).
 
 const (
 	// lateAfter is how long a leader may take to save a change that a follower has seen.
 	lateAfter = packEvery * 3 / 2
-	// reserveLasts is how long the reserve keeps changes of databases that have left the node, for which no leader is asked.
+	// reserveLasts is how long the reserve keeps changes of databases that have left the node, unless a leader says that they are saved.
 	reserveLasts = time.Hour
-	// pressPause lets a log free what was released before it is heard again.
-	pressPause = 10 * time.Millisecond
 )
 
 // A holder keeps the reserve.
 type holder struct {
 	*Saver
 	// holding is never held while another node or the store is asked, since writes may wait for it.
-	holding sync.Mutex
-	held    map[uint64]*holding // by group, for each tenant's replica
+	holding turn
+	held    map[uint64]*holding // by group
+
+	unledNow bell
+}
+
+// A turn is a lock that is held across reads of the log. A simulated clock can run while it is waited for.
+type turn chan struct{}
+
+func (t turn) Lock()   { t <- struct{}{} }
+func (t turn) Unlock() { <-t }
+
+// lockUnless takes a turn that is free, or waits for it until giveUp is closed.
+func (t turn) lockUnless(giveUp <-chan struct{}) bool {
+	select {
+	case t <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case t <- struct{}{}:
+		return true
+	case <-giveUp:
+		return false
+	}
 }
 
 // A holding is how far a replica's changes have got, in indexes.
 type holding struct {
-	// saved is by the word of a leader.
+	// saved is by the word of a leader, or of the archive.
 	applied, saved, reserved uint64
 	// excused changes are not copied for being late: they are in the node's own spool, or from before its start, or
 	// they are entries that change nothing.
@@ -43,6 +63,10 @@ type holding struct {
 	owedAt time.Time
 	// retains is that of a [Replica].
 	retains bool
+	// departed says that the node no longer has the replica, but has reserved some of its changes.
+	departed bool
+	// unanswered is zero unless the log waits for a leader's answer.
+	unanswered unanswered
 }
 
 func (h *holding) safe() uint64 { return max(h.saved, h.reserved) }
@@ -59,8 +83,10 @@ func (h *holding) late() bool {
 
 // keepReserve makes a round after each pack, whose scan it shares.
 func (s *Saver) keepReserve(ctx context.Context) {
-	f := &holder{Saver: s}
+	f := &holder{Saver: s, holding: make(turn, 1), unledNow: make(bell, 1)}
 	go f.makeRoom(ctx)
+	go f.saveUnled(ctx)
+	go f.seeOff(ctx)
 	var packed time.Time
 	for neededAt := time.Now(); s.await(ctx, func() bool {
 		last := packed
@@ -70,16 +96,17 @@ func (s *Saver) keepReserve(ctx context.Context) {
 		if f.round(ctx) {
 			neededAt = time.Now()
 		} else if time.Since(neededAt) > reserveLasts {
-			s.reserve.Forget(func(group, _ uint64) bool { return !f.hasReplica(group) })
+			f.forgetDeparted()
 		}
 		sleep(ctx, releaseEvery)
 	}
 }
 
-func (f *holder) hasReplica(group uint64) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.replicas[group].tenant
+func (f *holder) forgetDeparted() {
+	f.holding.Lock()
+	defer f.holding.Unlock()
+	maps.DeleteFunc(f.held, func(_ uint64, h *holding) bool { return h.departed })
+	f.reserve.Forget(func(group, _ uint64) bool { return f.held[group] == nil })
 }
 
 // look takes in the last scan. It needs f.holding.
@@ -90,7 +117,12 @@ func (f *holder) look() {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.held, func(group uint64, _ *holding) bool { return !f.replicas[group].tenant })
+	maps.DeleteFunc(f.held, func(group uint64, h *holding) bool {
+		if h.departed = !f.replicas[group].tenant; h.departed {
+			h.applied, h.retains = h.reserved, false
+		}
+		return h.departed && h.reserved == 0
+	})
 	for group, p := range f.replicas {
 		if !p.tenant {
 			continue
@@ -102,7 +134,9 @@ func (f *holder) look() {
 				h.excused = p.applied
 			}
 		}
-		h.applied, h.retains = p.applied, p.retains
+		if h.applied, h.retains = p.applied, p.retains; !h.retains {
+			h.unanswered = unanswered{}
+		}
 		if d := f.databases[group]; d != nil {
 			if h.saved = max(h.saved, d.lacksAfter()); d.has(d.inherited) || max(h.safe(), h.excused) >= d.inherited.Index {
 				h.excused = max(h.excused, d.now.Index)
@@ -124,10 +158,13 @@ func (f *holder) round(ctx context.Context) (needed bool) {
 		if (h.late() || failing) && h.unsafe() {
 			due = append(due, group)
 		}
-		needed = needed || h.reserved > h.saved
+		needed = needed || h.reserved > h.saved && !h.departed
 	}
 	f.reserve.Forget(func(group, index uint64) bool { return f.held[group] != nil && index <= f.held[group].saved })
 	f.keep(ctx, due, false)
+	if f.reserve.Size() == 0 {
+		maps.DeleteFunc(f.held, func(_ uint64, h *holding) bool { return h.departed })
+	}
 	return needed || failing
 }
 
@@ -141,6 +178,11 @@ func (f *holder) askLeaders(ctx context.Context) {
 		}
 	}
 	f.holding.Unlock()
+	f.askHowFar(ctx, asked)
+}
+
+// askHowFar learns from their leaders how far some groups are saved.
+func (f *holder) askHowFar(ctx context.Context, asked []uint64) {
 	for groups := range slices.Chunk(asked, maxAsked) {
 		f.o.Source.AskLeaders(ctx, Question{Groups: groups, Saved: true}, func(saved map[uint64]uint64) {
 			f.holding.Lock()
@@ -154,50 +196,32 @@ func (f *holder) askLeaders(ctx context.Context) {
 	}
 }
 
-// makeRoom releases all that the log retains whenever it needs the room, once the reserve has what it can take of that.
-func (f *holder) makeRoom(ctx context.Context) {
-	for sleep(ctx, pressPause) {
-		select {
-		case <-f.buffer.Pressed():
-		case <-ctx.Done():
-			return
-		}
-		f.scan()
-		f.holding.Lock()
-		f.look()
-		released := map[uint64]uint64{}
-		for group, h := range f.held {
-			if h.retains {
-				released[group] = h.applied
-			}
-		}
-		f.keep(ctx, slices.Collect(maps.Keys(released)), true)
-		if f.holding.Unlock(); ctx.Err() == nil {
-			f.o.Source.Release(released)
-			f.releaseOwnDatabases()
-		}
-	}
-}
-
-func (f *holder) keep(ctx context.Context, groups []uint64, awaited bool) {
+// keep returns those of some groups of which the reserve now has all that is unsaved. It needs f.holding.
+func (f *holder) keep(ctx context.Context, groups []uint64, awaited bool) (whole []uint64) {
 	if len(groups) == 0 {
-		return
+		return nil
 	}
-	if err := f.copyUnsafe(ctx, groups, awaited); err != nil && ctx.Err() == nil {
+	whole, err := f.copyUnsafe(ctx, groups, awaited)
+	if err == nil {
+		return whole
+	} else if ctx.Err() == nil {
 		f.o.Log.Debug("cannot keep a second copy of the changes that wait for the backup's store", "error", err)
 	}
+	return nil
 }
 
 // copyUnsafe takes up to half of the spool, and gives that back when the node's own packs need it. It needs f.holding.
-func (f *holder) copyUnsafe(ctx context.Context, groups []uint64, awaited bool) error {
+func (f *holder) copyUnsafe(ctx context.Context, groups []uint64, awaited bool) (whole []uint64, _ error) {
 	spare, reserved := f.o.Spare(), f.reserve.Size()
 	f.mu.Lock()
 	room := min(f.spoolRoom(spare+reserved), f.o.SpoolLimit/2) - reserved
 	conflict := f.conflict != nil
 	f.mu.Unlock()
 	if conflict || f.reserve.Sections() >= maxSections {
-		return nil
+		return nil, nil
 	}
+	patience, cancel := context.WithTimeout(ctx, askPatience) // the store may hang, and writes may wait for this
+	defer cancel()
 	var runs []*commit.Run
 	var size int64
 	flush := func() (err error) {
@@ -214,11 +238,12 @@ func (f *holder) copyUnsafe(ctx context.Context, groups []uint64, awaited bool) 
 	}
 	for _, group := range groups {
 		h := f.held[group]
-		for after := h.safe(); after < h.applied && room > 0; {
-			run, done, err := f.readChanges(ctx, group, after, func(*commit.Run) bool { return true })
+		after := h.safe()
+		for after < h.applied && room > 0 {
+			run, done, err := f.readChanges(ctx, group, after, func(*commit.Run) bool { return true }, patience.Done())
 			if err != nil || run.Size == 0 {
 				if done(); err == nil { // the rest are no changes, or none that has ended yet
-					h.excused = h.applied
+					h.excused, after = h.applied, h.applied
 				}
 				break
 			}
@@ -227,9 +252,12 @@ func (f *holder) copyUnsafe(ctx context.Context, groups []uint64, awaited bool) 
 				err = flush()
 			}
 			if done(); err != nil {
-				return err
+				return nil, err
 			}
 		}
+		if after >= h.applied {
+			whole = append(whole, group)
+		}
 	}
-	return flush()
+	return whole, flush()
 }

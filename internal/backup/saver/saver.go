@@ -5,11 +5,12 @@
 // acknowledged uploads after that. Whatever a chain lacks, for any reason, is mended in one way: from a
 // replica's log, or if that is gone by a new base. So buffers and spools may drop what they like, and
 //
-//  1. the store never delays a write, and while it is away does not hold the log;
+//  1. a store that is away holds no log, and one that works delays writes only where a log must wait for it (5);
 //  2. every acknowledged write is saved, counted in the lag, or inside a listed gap;
 //  3. a database that has not changed is not woken, and nothing is uploaded for it;
 //  4. while the store works, the replicas keep each change until it is saved ([commit.UntilReleased]);
-//  5. what is late, or in the way of a full log, they copy to their disks, as far as there is room (reserve.go).
+//  5. what is late, in the way of a full log or about to leave the node, they copy to their disks (reserve.go). A
+//     log that finds no room for that waits for the upload (letgo.go).
 package saver
 
 import (
@@ -33,8 +34,13 @@ const (
 	// watchEvery is how often the key and the packs are looked at, and retryAfter how soon failed work is
 	// tried again.
 	watchEvery, retryAfter = time.Minute, time.Second
+	// A node that has uploaded nothing for restAfter has seen all of its own objects, and looks for them less often.
+	// The beat still shows a rollback. See journal/decisions/bucket-requests.md.
+	restAfter, watchAtRestEvery = 2 * watchEvery, 10 * time.Minute
 	// lastPackTime is how long a stop waits for the last packs to go up.
 	lastPackTime = 3 * time.Second
+	// resumeTime is how long it may take to save what has waited for its admission.
+	resumeTime = 20 * time.Second
 
 	// A base takes a snapshot, a part's memory and the disk's time, so few go at once.
 	planners, baseWriters = 8, 2
@@ -123,6 +129,10 @@ type Options struct {
 	SpoolLimit int64
 	Spare      func() int64
 	Log        *slog.Logger
+	// Barred has it write nothing to the archive until [Saver.Admit], as if the store were away.
+	Barred bool
+	// OldLeaders, if set, reports whether a leader may ignore [Question.Urgent]. No log then waits for an upload.
+	OldLeaders func() bool
 }
 
 // A Saver is safe for concurrent use.
@@ -139,8 +149,8 @@ type Saver struct {
 
 	packNow, checkKeyNow, tidyNow, remainsNow bell
 
-	largeMend chan struct{} // admits one at a time
-	scanning  sync.Mutex    // orders scans, so that none replaces a later one
+	largeMend turn       // admits one at a time
+	scanning  sync.Mutex // orders scans, so that none replaces a later one
 
 	savingRemains  singleflight.Group
 	openingRemains sync.Mutex // each takes a temporary file
@@ -151,7 +161,7 @@ type Saver struct {
 	changes     uint64               // counts those times
 	databases   map[uint64]*database // those that it leads
 	replicas    map[uint64]presence
-	awayAt      time.Time // when the key last could not be read
+	awayAt      time.Time // when the key last could not be read, or it was barred; peers may be so a little longer
 	plannedUpTo time.Time // see planInTurn
 	alarmedAt   time.Time // when a loss last had every chain looked for
 	alarmDue    bool      // another has been found since
@@ -175,7 +185,11 @@ type Saver struct {
 	deleted  deleted
 	// remainsTriedAt is when the last look at the node's [Remains] began that has ended.
 	remainsTriedAt time.Time
+	urged          urging
+	awake          awake
 	conflict       error
+	barred         bool
+	admittedAt     time.Time // zero unless it has been barred
 }
 
 // New returns a saver, which does nothing until Run.
@@ -184,7 +198,7 @@ func New(o Options) *Saver {
 		o: o, started: time.Now(), plannedUpTo: time.Now(),
 		spoolLimit: o.SpoolLimit, opened: make(chan struct{}), databases: map[uint64]*database{},
 		packNow: make(bell, 1), checkKeyNow: make(bell, 1), tidyNow: make(bell, 1), remainsNow: make(bell, 1),
-		largeMend: make(chan struct{}, 1),
+		largeMend: make(turn, 1), barred: o.Barred,
 	}
 	s.changed, s.buffer = sync.NewCond(&s.mu), commit.NewBuffer(bufferSize, s.packNow.ring)
 	return s
@@ -250,7 +264,26 @@ func (s *Saver) Archive() *backup.Archive {
 }
 
 // mayWrite needs s.mu.
-func (s *Saver) mayWrite() bool { return s.chores[readingKey].err == nil && s.conflict == nil }
+func (s *Saver) mayWrite() bool {
+	return s.chores[readingKey].err == nil && s.conflict == nil && !s.barred
+}
+
+// Admit ends [Options.Barred].
+func (s *Saver) Admit() {
+	s.update(func() {
+		if s.barred {
+			s.barred, s.admittedAt, s.awayAt = false, time.Now(), time.Now()
+		}
+	})
+}
+
+// resuming reports whether changes have piled up only because it is or has just been barred. It needs s.mu.
+func (s *Saver) resuming() bool {
+	return s.barred && s.storeWorks(giveUpAfter) || time.Since(s.admittedAt) < resumeTime
+}
+
+// DeclareConflict has the cluster write nothing more, since another is alive in the archive.
+func (s *Saver) DeclareConflict(why error) { s.declareConflict(why) }
 
 // await waits until ready, which runs under s.mu, returns true. It returns false if ctx ends first.
 func (s *Saver) await(ctx context.Context, ready func() bool) bool {

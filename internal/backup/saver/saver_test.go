@@ -203,8 +203,13 @@ func TestAFullDiskIsLeftToTheTenants(t *testing.T) {
 			w.write(w.groups[0], 100)
 			time.Sleep(packEvery)
 		}
-		if r := w.want(Behind); len(w.objects("/packs/")) > 0 || r.Lag > packEvery || w.audit(w.groups[0]) > 0 {
-			t.Errorf("it should have saved all from the log: %+v", r)
+		spooled, _ := filepath.Glob(w.nodes[0].spool + "/*-*-*")
+		if r := w.want(OK); len(spooled) > 0 || r.Lag > packEvery || w.audit(w.groups[0]) > 0 {
+			t.Errorf("it should have saved all without the spool, which has %v: %+v", spooled, r)
+		}
+		time.Sleep(2 * regroupAfter)
+		if w.wantWhole(); len(w.objects("/packs/")) > 0 {
+			t.Error("its packs are not regrouped")
 		}
 	})
 }

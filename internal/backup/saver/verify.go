@@ -16,12 +16,13 @@ import (
 const readBackRate = 64 << 10
 
 // Every chain is looked for anew within planAgain, some each minute, and reportSample more for a report.
-// Each takes a listing, which may be charged for.
-const planAgain, reportSample = time.Hour, 8
+// Each takes a listing, which may be charged for. So a node with many looks for one a minute, and all within planAtLatest.
+const planAgain, planAtLatest, reportSample = time.Hour, 7 * day, 8
 
 // planInTurn needs s.mu.
 func (s *Saver) planInTurn() {
-	each := planAgain / time.Duration(max(len(s.databases), 1))
+	count := time.Duration(max(len(s.databases), 1))
+	each := min(max(planAgain/count, watchEvery), planAtLatest/count)
 	due := time.Since(s.plannedUpTo) / each
 	s.plannedUpTo = s.plannedUpTo.Add(due * each)
 	s.planOldest(int(due))

@@ -15,12 +15,23 @@ type Saved struct {
 	Head backup.Point
 	// Enough says that this is as far as was wanted.
 	Enough bool
+	// Documented says that its settings or its list are saved as they were at the request, whether or not its writes are.
+	Documented bool `json:",omitempty"`
+	// Saving says that the node may write to the archive, and that its last job for the database has not failed.
+	Saving bool `json:",omitempty"`
+	// Present, unless it is zero, has all the writes that were wanted, whether or not the node knows them to be saved.
+	Present backup.Point `json:",omitzero"`
+	// Stalled says that it is no use to ask again soon.
+	Stalled bool `json:",omitempty"`
 }
 
 // Save waits until a database is saved up to a time, or with none up to the present, or until ctx ends. It first
 // has the node prove that it leads, since one that was paused or has a slow disk may not know of the last writes.
 func (s *Saver) Save(ctx context.Context, group uint64, upTo time.Time) (saved Saved, _ error) {
 	sleep(ctx, min(time.Until(upTo), time.Second))
+	if !s.await(ctx, func() bool { return !s.chores[readingKey].ended.IsZero() }) { // it has just started
+		return saved, nil
+	}
 	asked := time.Now()
 	if err := s.o.Source.Confirm(ctx, group); err != nil || s.Archive() == nil {
 		return saved, err
@@ -35,8 +46,12 @@ func (s *Saver) Save(ctx context.Context, group uint64, upTo time.Time) (saved S
 	}
 	hurried := false
 	s.await(ctx, func() bool {
-		saved = Saved{Time: d.savedAt(), Head: d.head}
-		whole := d.has(present.now.Point) && (d.hasDocument() || d.documentSavedAt.After(asked))
+		saved = Saved{Time: d.savedAt(), Head: d.head, Stalled: s.stalled(), Saving: s.mayWrite() && d.failure.err == nil}
+		if !asked.Before(upTo) && present.Overtaken == 0 {
+			saved.Present = present.now.Point
+		}
+		saved.Documented = d.hasDocument() || d.documentSavedAt.After(asked)
+		whole := d.has(present.now.Point) && saved.Documented
 		if whole || saved.Time.After(asked) { // nothing later has been confirmed
 			saved.Time = asked
 		}

@@ -47,3 +47,15 @@ func TestTheClockOfTheLastLeaderMakesNothingCountAsSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestASaverThatIsStartingIsWaitedFor(t *testing.T) {
+	afterOneWrite(t, func(t *testing.T, w *world, g *group) {
+		w.nodes[0].stop()
+		w.elect(g, 0)
+		s := New(w.nodes[0].o)
+		time.AfterFunc(time.Second, func() { s.Run(t.Context()) })
+		if saved, err := s.Save(t.Context(), g.Group, time.Time{}); err != nil || !saved.Enough {
+			t.Errorf("it has got to %+v: %v", saved, err)
+		}
+	})
+}

@@ -47,6 +47,9 @@ type world struct {
 	cells           bool          // each node is a cell of its own
 	seenUp, removed string        // a node each; the others seem down
 	stuck           bool          // no file or log can be read
+	barred          bool          // savers begin so
+	oldLeaders      bool
+	mendTime        time.Duration // that each read of a log takes, which counts as part of its upload
 }
 
 // A group is one database, which every node has.
@@ -74,6 +77,7 @@ type node struct {
 	dead      bool
 	left      bool // every group has moved away
 	retention commit.Retention
+	released  uint64 // of group 1
 	// believes, unless it is nil, is what it takes its replicas to be.
 	believes []Replica
 	stop     func()
@@ -127,7 +131,7 @@ func (w *world) startWith(number int, spoolDir string) *node {
 	must(w.t, err)
 	n.Saver = New(Options{
 		Archive: location, Node: fmt.Sprint("n", number), Source: (*nodeSource)(n), Log: slog.New(slog.DiscardHandler),
-		SpoolLimit: 1 << 20, Spare: (*nodeSource)(n).spare,
+		SpoolLimit: 1 << 20, Spare: (*nodeSource)(n).spare, Barred: w.barred, OldLeaders: (*nodeSource)(n).hasOldLeaders,
 		Spool: backup.SpoolDisk{FS: spool, Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
 	})
 	ctx, cancel := context.WithCancel(w.t.Context())
@@ -147,6 +151,7 @@ func (w *world) crash(number int) {
 	w.mu.Lock()
 	n.dead = true
 	w.mu.Unlock()
+	n.Saver.buffer.Take()
 	must(w.t, os.Rename(n.spool, filepath.Join(w.t.TempDir(), "lost")))
 	n.stop()
 	for _, g := range w.groups {
@@ -273,6 +278,11 @@ func (n *nodeSource) spare() int64 {
 	return n.world.spare
 }
 
+func (n *nodeSource) hasOldLeaders() bool {
+	defer n.lock()()
+	return n.oldLeaders
+}
+
 func (n *nodeSource) Near(node string) bool {
 	defer n.lock()()
 	return !n.cells || node == n.o.Node
@@ -310,7 +320,9 @@ func (n *nodeSource) AskForKey(_ context.Context, answer func([]byte)) {
 	}
 }
 
-func (n *nodeSource) Release(map[uint64]uint64) {}
+func (n *nodeSource) Release(indexes map[uint64]uint64) {
+	n.set(func() { n.released = max(n.released, indexes[1]) })
+}
 
 func (n *nodeSource) AskLeaders(_ context.Context, q Question, answer func(map[uint64]uint64)) {
 	unlock := n.lock()
@@ -337,7 +349,11 @@ func (n *nodeSource) Pin(_ context.Context, id uint64) (Snapshot, commit.Positio
 	return g.store.Pin(), at, nil
 }
 
-func (n *nodeSource) ReadChanges(_ context.Context, id, after uint64, _ int) (*commit.Run, error) {
+func (n *nodeSource) ReadChanges(ctx context.Context, id, after uint64, _ int) (*commit.Run, error) {
+	var takes time.Duration
+	if n.set(func() { takes = n.mendTime }); takes > 0 && !sleep(ctx, takes) {
+		return nil, ctx.Err()
+	}
 	defer n.lock()()
 	g := n.groups[id-1]
 	if n.dead || n.stuck || n.left {

@@ -2,52 +2,150 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"gopkg.in/ini.v1"
 )
 
-// rereadEvery lets an operator rotate the keys in a file without a restart.
-const rereadEvery = 10 * time.Second
+const (
+	// rereadEvery lets an operator rotate the keys in a file without a restart.
+	rereadEvery = 10 * time.Second
+	// issuerPatience bounds the wait for a program or a role. All requests wait behind it, whatever their deadlines.
+	issuerPatience = 5 * time.Second
+)
 
-// localKeys are those in the environment, or else in the shared credentials file. minio-go's reader of
-// that file would also run programs and sign in over the network.
-type localKeys struct{ credentials.Expiry }
-
-func newCredentials() *credentials.Credentials { return credentials.New(new(localKeys)) }
-
-func (k *localKeys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
-	return k.Retrieve()
+// A chain looks for credentials where Amazon's tools do: in the environment, in a profile, and then from a role.
+// minio-go's own chain goes on unsigned when all fail, and does not say why.
+type chain struct {
+	credentials.Expiry
+	// issuer has given the last credentials, unless those were fixed keys.
+	issuer credentials.Provider
+	// asked is nil unless an issuer has yet to answer. No other is asked meanwhile.
+	asked chan issue
 }
 
-func (k *localKeys) Retrieve() (credentials.Value, error) {
-	v, _ := new(credentials.EnvAWS).Retrieve()
-	if v.SignerType.IsAnonymous() {
-		home, _ := os.UserHomeDir()
-		path := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(home, ".aws", "credentials"))
-		name := cmp.Or(os.Getenv("AWS_PROFILE"), "default")
-		file, err := ini.LoadSources(ini.LoadOptions{Loose: true, InsensitiveKeys: true}, path)
-		if _, unreadable := err.(*os.PathError); unreadable {
-			return v, fmt.Errorf("%w: %v", ErrRefused, err)
-		} else if err != nil { // its text would quote the line
-			return v, fmt.Errorf("%w: %s is not a credentials file", ErrRefused, path)
-		}
-		profile := file.Section(name)
-		v = credentials.Value{
-			AccessKeyID:     profile.Key("aws_access_key_id").String(),
-			SecretAccessKey: profile.Key("aws_secret_access_key").String(),
-			SessionToken:    profile.Key("aws_session_token").String(),
-			SignerType:      credentials.SignatureV4,
-		}
-		if v.AccessKeyID == "" || v.SecretAccessKey == "" {
-			return v, fmt.Errorf("%w: there are no credentials; set AWS_ACCESS_KEY_ID and "+
-				"AWS_SECRET_ACCESS_KEY, or put them under [%s] in %s", ErrRefused, name, path)
+type issue struct {
+	by    credentials.Provider
+	value credentials.Value
+	err   error
+}
+
+func newCredentials() *credentials.Credentials { return credentials.New(new(chain)) }
+
+func (c *chain) IsExpired() bool {
+	return c.Expiry.IsExpired() && (c.issuer == nil || c.issuer.IsExpired())
+}
+
+func (c *chain) Retrieve() (credentials.Value, error) { return c.RetrieveWithCredContext(nil) }
+
+func (c *chain) RetrieveWithCredContext(cc *credentials.CredContext) (v credentials.Value, err error) {
+	var issuer credentials.Provider
+	c.issuer = nil
+	if v, _ = new(credentials.EnvAWS).Retrieve(); v.SignerType.IsAnonymous() {
+		v, issuer, err = fromProfileOrRole()
+	}
+	if errors.Is(err, fs.ErrPermission) && role() != nil { // as where a service may not see its home directory
+		issuer, err = role(), nil
+	}
+	if err != nil {
+		return v, fmt.Errorf("%w: %v", ErrRefused, err)
+	}
+	if issuer != nil {
+		if v, err = c.ask(issuer, cc); err != nil {
+			return v, fmt.Errorf("getting credentials: %v", err)
 		}
 	}
-	k.SetExpiration(time.Now().Add(rereadEvery), 0)
+	c.SetExpiration(time.Now().Add(rereadEvery), 0)
 	return v, nil
+}
+
+func (c *chain) ask(issuer credentials.Provider, cc *credentials.CredContext) (credentials.Value, error) {
+	if c.asked == nil {
+		c.asked = make(chan issue, 1)
+		go func(answer chan<- issue) {
+			v, err := issuer.RetrieveWithCredContext(cc)
+			answer <- issue{issuer, v, err}
+		}(c.asked)
+	}
+	select {
+	case answer := <-c.asked:
+		if c.asked = nil; answer.err == nil {
+			c.issuer = answer.by
+		}
+		return answer.value, answer.err
+	case <-time.After(issuerPatience):
+		return credentials.Value{}, fmt.Errorf("their issuer has not answered in %v", issuerPatience)
+	}
+}
+
+// fromProfileOrRole returns fixed keys, or else who issues some. minio-go's reader of profiles takes only names in
+// lower case, and its errors quote the file.
+func fromProfileOrRole() (keys credentials.Value, issuer credentials.Provider, _ error) {
+	home, _ := os.UserHomeDir()
+	name := cmp.Or(os.Getenv("AWS_PROFILE"), "default")
+	path := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(home, ".aws", "credentials"))
+	profile, err := readSection(path, name)
+	if err != nil {
+		return keys, nil, err
+	}
+	keys = credentials.Value{
+		AccessKeyID:     profile["aws_access_key_id"],
+		SecretAccessKey: profile["aws_secret_access_key"],
+		SessionToken:    profile["aws_session_token"],
+		SignerType:      credentials.SignatureV4,
+	}
+	if keys.AccessKeyID != "" && keys.SecretAccessKey != "" {
+		return keys, nil, nil
+	}
+	section := "profile " + name
+	if name == "default" {
+		section = name
+	}
+	config, err := readSection(cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join(home, ".aws", "config")), section)
+	if err != nil {
+		return keys, nil, err
+	}
+	if slices.ContainsFunc([]string{"credential_process", "sso_role_name", "aws_access_key_id"}, func(key string) bool {
+		return profile[key] != "" || config[key] != ""
+	}) {
+		return keys, new(credentials.FileAWSCredentials), nil
+	}
+	if issuer = role(); issuer == nil {
+		err = fmt.Errorf("there are no credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, put them under [%s] "+
+			"in %s, or for an instance's role set %s", name, path, metadataVariable)
+	}
+	return keys, issuer, err
+}
+
+func readSection(path, name string) (map[string]string, error) {
+	file, err := ini.LoadSources(ini.LoadOptions{Loose: true, InsensitiveKeys: true}, path)
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+		return nil, err
+	} else if err != nil { // its text would quote the line
+		return nil, fmt.Errorf("%s is not a credentials file", path)
+	}
+	return file.Section(name).KeysHash(), nil
+}
+
+// metadataVariable has no default, so that a node asks no address for credentials that nobody has named.
+const metadataVariable = "AWS_EC2_METADATA_SERVICE_ENDPOINT"
+
+// role returns the issuer of the role that the environment names, or nil.
+func role() credentials.Provider {
+	switch {
+	case os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "":
+		return &credentials.IAM{Endpoint: os.Getenv("AWS_ENDPOINT_URL_STS")}
+	case os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI") != "", os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI") != "":
+		return new(credentials.IAM)
+	case os.Getenv(metadataVariable) != "":
+		return &credentials.IAM{Endpoint: os.Getenv(metadataVariable)}
+	}
+	return nil
 }

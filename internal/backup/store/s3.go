@@ -15,11 +15,13 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -28,6 +30,8 @@ const (
 	partSize = 8 << 20
 	// A store may be silent while it joins an upload's parts: for completionTime, and a second for each partSize.
 	completionTime = 5 * time.Minute
+	// busyPatience is how long a read waits for a store that asks for fewer requests.
+	busyPatience = 30 * time.Second
 )
 
 // Tests lower these.
@@ -42,6 +46,7 @@ type s3 struct {
 	client         minio.Core
 	patient        minio.Core // waits for as long as a request's context lasts
 	bucket, prefix string
+	encryption     encrypt.ServerSide // nil leaves it to the bucket
 }
 
 func checkS3(u *url.URL) error {
@@ -53,14 +58,29 @@ func checkS3(u *url.URL) error {
 		return badURL("its parameters cannot be parsed")
 	}
 	for name := range params {
-		if name != "endpoint" && name != "region" {
-			return badURL("it takes the parameters endpoint and region, and not %q", name)
+		if !slices.Contains([]string{"endpoint", "region", "sse", "kms-key"}, name) {
+			return badURL("it takes the parameters endpoint, region, sse and kms-key, and not %q", name)
 		}
 	}
-	if params.Has("endpoint") {
+	if _, err = parseEncryption(params); err == nil && params.Has("endpoint") {
 		_, err = parseEndpoint(params.Get("endpoint"))
 	}
 	return err
+}
+
+// parseEncryption returns what uploads ask the store for, on top of the archive's own encryption.
+func parseEncryption(params url.Values) (encrypt.ServerSide, error) {
+	switch kind := params.Get("sse"); {
+	case kind == "aws:kms":
+		return encrypt.NewSSEKMS(params.Get("kms-key"), nil)
+	case params.Has("kms-key"):
+		return nil, badURL("kms-key needs sse=aws:kms")
+	case strings.EqualFold(kind, "AES256"):
+		return encrypt.NewSSE(), nil
+	case params.Has("sse"):
+		return nil, badURL("its sse must be AES256 or aws:kms")
+	}
+	return nil, nil
 }
 
 func parseEndpoint(text string) (*url.URL, error) {
@@ -87,7 +107,10 @@ func openS3(u *url.URL) (Store, error) {
 	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
 		s.prefix = prefix + "/"
 	}
-	region := cmp.Or(params.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+	if s.encryption, err = parseEncryption(params); err != nil {
+		return nil, err
+	}
+	region := cmp.Or(params.Get("region"), s3utils.GetRegionFromURL(*endpoint), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 	if s.client, err = newClient(endpoint, region, func(t *http.Transport) { t.DialContext = dialer(stall) }); err != nil {
 		return nil, err
 	}
@@ -111,6 +134,7 @@ func newClient(endpoint *url.URL, region string, adjust func(*http.Transport)) (
 	if err != nil {
 		return minio.Core{}, badURL("%v", err)
 	}
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack.")) // or it would call that host in any case
 	return *client, nil
 }
 
@@ -139,7 +163,7 @@ func (s *s3) Put(ctx context.Context, key string, r io.Reader) error {
 	last, err := p.fill(r, size)
 	if err == nil && last { // an object of one part takes one request, instead of three
 		_, err = s.client.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(p.Bytes()), int64(p.Len()), p.md5, "",
-			minio.PutObjectOptions{DisableContentSha256: true})
+			minio.PutObjectOptions{DisableContentSha256: true, ServerSideEncryption: s.encryption})
 	} else if err == nil {
 		err = s.putParts(ctx, s.prefix+key, p, r)
 	}
@@ -151,7 +175,7 @@ func (s *s3) Put(ctx context.Context, key string, r io.Reader) error {
 
 // putParts uploads a part that is full, and then the rest in parts of the same size, as some stores require.
 func (s *s3) putParts(ctx context.Context, key string, p *part, rest io.Reader) error {
-	id, err := s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
+	id, err := s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{ServerSideEncryption: s.encryption})
 	if err != nil {
 		return err
 	}
@@ -217,18 +241,37 @@ func (u *unmeasured) Read(p []byte) (int, error) {
 
 // get also returns the size of the body, which is negative if the answer does not tell it, and whether
 // [heedsRanges] has cut it out.
-func (s *s3) get(ctx context.Context, key string, offset, length int64) (_ io.ReadCloser, size int64, cut bool, _ error) {
+func (s *s3) get(ctx context.Context, key string, offset, length int64) (body io.ReadCloser, size int64, cut bool, err error) {
 	var o minio.GetObjectOptions
 	if length != Rest {
 		o.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	} else if offset > 0 {
 		o.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, info, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return http.NoBody, 0, false, nil // as a file reads past its end
+	err = whileBusy(ctx, func() error {
+		r, info, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
+		body, size, cut = r, info.Size, header.Get(cutHeader) != ""
+		if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			body, size, err = http.NoBody, 0, nil // as a file reads past its end
+		}
+		return explainS3(err)
+	})
+	return body, size, cut, err
+}
+
+// whileBusy repeats a read that the store has turned away. The client's own attempts take under a second.
+// Writers do not wait here, since they must know at once that their changes are unsaved.
+func whileBusy(ctx context.Context, read func() error) error {
+	err, began := read(), time.Now()
+	for errors.Is(err, ErrBusy) && time.Since(began) < busyPatience {
+		select {
+		case <-time.After(min(time.Since(began)/2, busyPatience-time.Since(began))):
+		case <-ctx.Done():
+			return err
+		}
+		err = read()
 	}
-	return body, info.Size, header.Get(cutHeader) != "", explainS3(err)
+	return err
 }
 
 // heedsRanges cuts a range out of a whole object. HTTP lets a server or proxy answer with that, and 200.
@@ -253,8 +296,15 @@ func (t heedsRanges) RoundTrip(q *http.Request) (*http.Response, error) {
 	return answer, nil
 }
 
-func (s *s3) List(ctx context.Context, prefix string) (items []Item, _ error) {
-	prefix = s.prefix + prefix
+func (s *s3) List(ctx context.Context, prefix string) (items []Item, err error) {
+	err = whileBusy(ctx, func() error {
+		items, err = s.list(ctx, s.prefix+prefix)
+		return err
+	})
+	return items, err
+}
+
+func (s *s3) list(ctx context.Context, prefix string) (items []Item, _ error) {
 	for o := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if o.Err != nil {
 			return nil, explainS3(o.Err)
@@ -275,18 +325,30 @@ func (s *s3) Delete(ctx context.Context, key string) error {
 }
 
 // DropUnfinished leaves them to the bucket's lifecycle rule if the credentials or the service do not allow it.
-func (s *s3) DropUnfinished(ctx context.Context, prefix string) (err error) {
+// MinIO lists the uploads of one whole key or of the whole bucket, and answers any other prefix with none.
+func (s *s3) DropUnfinished(ctx context.Context, prefix string) error {
+	found, err := s.abortListed(ctx, s.prefix+prefix, s.prefix+prefix)
+	if err == nil && !found {
+		_, err = s.abortListed(ctx, "", s.prefix+prefix)
+	}
+	return err
+}
+
+// abortListed lists the uploads under one prefix, and aborts those that have another.
+func (s *s3) abortListed(ctx context.Context, listed, doomed string) (found bool, err error) {
 	page := minio.ListMultipartUploadsResult{IsTruncated: true}
 	for page.IsTruncated && err == nil {
-		page, err = s.client.ListMultipartUploads(ctx, s.bucket, s.prefix+prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
+		page, err = s.client.ListMultipartUploads(ctx, s.bucket, listed, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
 		for _, u := range page.Uploads {
-			err = cmp.Or(err, s.client.AbortMultipartUpload(ctx, s.bucket, u.Key, u.UploadID))
+			if strings.HasPrefix(u.Key, doomed) {
+				found, err = true, cmp.Or(err, s.client.AbortMultipartUpload(ctx, s.bucket, u.Key, u.UploadID))
+			}
 		}
 	}
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented || errors.Is(explainS3(err), ErrRefused) {
-		return nil
+		return found, nil
 	}
-	return explainS3(err)
+	return found, explainS3(err)
 }
 
 // onlyS3Denies fails a 404 that has no S3 error in it, as from a gateway that has no route for a moment.
@@ -308,6 +370,9 @@ func (t onlyS3Denies) RoundTrip(q *http.Request) (*http.Response, error) {
 	return answer, nil
 }
 
+// passingCodes come with a status of 4xx, though the same request may succeed next time.
+var passingCodes = []string{"RequestTimeout", "OperationAborted", "BadDigest", "IncompleteBody"}
+
 func explainS3(err error) error {
 	answer, ok := errors.AsType[minio.ErrorResponse](err)
 	switch status := answer.StatusCode; {
@@ -315,9 +380,11 @@ func explainS3(err error) error {
 		return err
 	case answer.Code == minio.NoSuchKey:
 		return fmt.Errorf("%w: %s", ErrNotFound, answer.Key)
+	case status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:
+		return fmt.Errorf("%w: %s: %w", ErrBusy, answer.Code, err)
 	case status == http.StatusOK, // the completion of an upload can fail after its answer has begun
-		status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
-		answer.Code == "RequestTimeout", status >= 500 && status != http.StatusInsufficientStorage:
+		status == http.StatusRequestTimeout, slices.Contains(passingCodes, answer.Code),
+		status >= 500 && status != http.StatusInsufficientStorage:
 		return fmt.Errorf("%s: %w", answer.Code, err)
 	}
 	return fmt.Errorf("%w: %s: %w", ErrRefused, answer.Code, err)

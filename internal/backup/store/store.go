@@ -20,6 +20,8 @@ var (
 	// ErrRefused means that the store has answered, and that asking again will not help: the
 	// credentials are wrong, or the bucket is missing or full.
 	ErrRefused = errors.New("the store refuses")
+	// ErrBusy means that the store asks for fewer requests. A read has waited for that to end.
+	ErrBusy = errors.New("the store is busy")
 	// ErrNoDirectory is an ErrRefused of a store in a file system, which cannot tell a deletion from a lost mount.
 	ErrNoDirectory = fmt.Errorf("%w: its directory is missing; mount it, or if it was deleted, make an empty one in its place", ErrRefused)
 	// ErrURL reports a URL that can never work.
@@ -60,7 +62,7 @@ type Item struct {
 	Stored time.Time
 }
 
-// A Location is a parsed URL: s3://BUCKET/PREFIX?endpoint=URL&region=NAME, or file:///DIRECTORY.
+// A Location is a parsed URL: s3://BUCKET/PREFIX?endpoint=URL&region=NAME&sse=KIND&kms-key=ID, or file:///DIRECTORY.
 type Location struct{ url url.URL }
 
 // Parse checks a URL as far as can be done without the store.

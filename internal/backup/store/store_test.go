@@ -219,6 +219,30 @@ func TestUnfinishedUploadsAreDroppedByPrefix(t *testing.T) {
 	}
 }
 
+func TestUnfinishedUploadsAreDroppedThoughTheServerListsNoneByPrefix(t *testing.T) {
+	storetest.Start(t) // for its credentials
+	aborted := make(chan string, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete {
+			aborted <- r.URL.Path
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		io.WriteString(w, "<ListMultipartUploadsResult>")
+		for _, key := range []string{"prod/a/erased", "prod/b/kept", "other/a/kept"} {
+			if prefix := r.URL.Query().Get("prefix"); prefix == "" || prefix == key {
+				io.WriteString(w, "<Upload><Key>"+key+"</Key><UploadId>1</UploadId></Upload>")
+			}
+		}
+		io.WriteString(w, "</ListMultipartUploadsResult>")
+	}))
+	defer server.Close()
+	err := open(t, "s3://books/prod?region=us-east-1&endpoint="+server.URL).DropUnfinished(t.Context(), "a/")
+	if count := len(aborted); err != nil || count != 1 || <-aborted != "/books/prod/a/erased" {
+		t.Errorf("it aborted %d, or the wrong one: %v", count, err)
+	}
+}
+
 func TestARangeIsRightThoughTheServerIgnoresIt(t *testing.T) {
 	storetest.Start(t) // for its credentials
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -339,5 +363,65 @@ func TestABrokenAnswerWithoutALengthIsNoShortObject(t *testing.T) {
 	sent.Store(0)
 	if got, err := get(t, s, "a", 0, Rest); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("if the second look breaks too, it is %q: %v", got, err)
+	}
+}
+
+func TestOnlyLastingErrorsAreRefusals(t *testing.T) {
+	for code, lasts := range map[string]bool{"OperationAborted": false, "BadDigest": false, "IncompleteBody": false, "InvalidArgument": true} {
+		if err := explainS3(minio.ErrorResponse{StatusCode: http.StatusBadRequest, Code: code}); errors.Is(err, ErrRefused) != lasts {
+			t.Error(err)
+		}
+	}
+}
+
+func TestReadsWaitForAStoreThatIsBusyAndWritesSaySo(t *testing.T) {
+	var busyFor atomic.Int64 // requests
+	s := behind(t, storetest.Start(t), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if busyFor.Add(-1) < 0 {
+			store.ServeHTTP(w, r)
+			return
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+		io.WriteString(w, "<Error><Code>SlowDown</Code></Error>")
+	})
+	const clientsAttempts = 3
+	busyFor.Store(clientsAttempts)
+	if err := s.Put(t.Context(), "a", strings.NewReader("x")); !errors.Is(err, ErrBusy) {
+		t.Errorf("an upload: %v", err)
+	}
+	if err := s.Put(t.Context(), "a", strings.NewReader("x")); err != nil {
+		t.Fatal(err)
+	}
+	busyFor.Store(clientsAttempts + 1)
+	if got, err := get(t, s, "a", 0, Rest); string(got) != "x" {
+		t.Errorf("a download has %q: %v", got, err)
+	}
+	busyFor.Store(clientsAttempts + 1)
+	if items, err := s.List(t.Context(), ""); len(items) != 1 {
+		t.Errorf("a listing has %v: %v", items, err)
+	}
+}
+
+func TestEachUploadAsksForTheEncryptionThatTheURLNames(t *testing.T) {
+	const header = "X-Amz-Server-Side-Encryption"
+	asked := make(chan string, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked <- r.Header.Get(header) + " " + r.Header.Get(header+"-Aws-Kms-Key-Id")
+		io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusBadRequest)
+	}))
+	defer server.Close()
+	for params, want := range map[string]string{"": " ", "&sse=AES256": "AES256 ", "&sse=aws:kms&kms-key=k": "aws:kms k"} {
+		for _, size := range []int{1, partSize + 1} {
+			open(t, "s3://books?region=us-east-1&endpoint="+server.URL+params).Put(t.Context(), "a", bytes.NewReader(make([]byte, size)))
+			if got := <-asked; got != want {
+				t.Errorf("%d bytes with %q asked for %q", size, params, got)
+			}
+		}
+	}
+	for _, params := range []string{"sse=yes", "kms-key=k"} {
+		if _, err := Parse("s3://books?" + params); !errors.Is(err, ErrURL) {
+			t.Errorf("%s: %v", params, err)
+		}
 	}
 }

@@ -144,13 +144,17 @@ func (d *Driver) Import(ctx context.Context, name, path string) (existed bool, e
 			return true, err
 		}
 	}
+	target := databases + name
+	if d.ForMigrations {
+		target += "?applied_through=none"
+	}
 	err = retry(ctx, func() error {
 		f, err := os.Open(path)
 		if err != nil {
 			return err
 		}
 		defer f.Close()
-		return d.exchange(ctx, http.MethodPut, databases+name, f, io.Discard)
+		return d.exchange(ctx, http.MethodPut, target, f, io.Discard)
 	})
 	if hasStatus(err, http.StatusConflict) {
 		return true, nil
@@ -326,6 +330,7 @@ func (d *Driver) Usage(ctx context.Context, url string) (u report.Usage, err err
 		"flotilla_disk_written_bytes_total": &u.DiskBytes,
 		"flotilla_log_syncs_total":          &u.LogSyncs,
 		"flotilla_log_entries_total":        &u.Entries,
+		"flotilla_log_written_bytes_total":  &u.Logged,
 		"flotilla_log_bytes":                &u.LogBytes,
 		"flotilla_elections_total":          &u.Elections,
 		"flotilla_handovers_total":          &u.Handovers,

@@ -1,6 +1,6 @@
 // Package driver owns the benchmark's side of Flotilla's public interface. It stands in for many
 // clients behind a plain load balancer: each call goes to a random ready node, over HTTP/1.1 with
-// keep-alive and no pipelining, and is never sent twice.
+// keep-alive and no pipelining, and is never sent twice. With [Client] it stands in for one application instead.
 package driver
 
 import (
@@ -27,6 +27,7 @@ const (
 	AnyNode = "any"
 	Cell    = "cell"   // any node of the database's cell
 	Leader  = "leader" // the node that the last reply named
+	Client  = "client" // as the Go client does, with its retries; reports go to any node
 )
 
 // Probe is how often the benchmark's rules have /readyz polled.
@@ -45,10 +46,14 @@ type Options struct {
 
 // A Driver sends calls and administrative requests to a cluster. It is safe for concurrent use.
 type Driver struct {
+	// ForMigrations has imports say that their files have had none, or else migrations leave them alone. That adds a table to each.
+	ForMigrations bool
+
 	o      Options
 	client *http.Client // for all but the calls of the load
 	nodes  atomic.Pointer[[]*endpoint]
-	routes sync.Map // *ledger.Firm → *route, for each firm that was ever called
+	routes sync.Map     // *ledger.Firm → *route, for each firm that was ever called
+	app    *application // nil unless it routes by Client
 }
 
 // A route is what the driver knows about one database.
@@ -62,8 +67,8 @@ const tokenLife = 24 * time.Hour
 
 // New returns a driver that is already watching the nodes.
 func New(o Options) (d *Driver, err error) {
-	if len(o.URLs) == 0 || !slices.Contains([]string{AnyNode, Cell, Leader}, o.Routing) {
-		return nil, errors.New("a driver needs a URL, and routing by any, cell or leader")
+	if len(o.URLs) == 0 || !slices.Contains([]string{AnyNode, Cell, Leader, Client}, o.Routing) {
+		return nil, errors.New("a driver needs a URL, and routing by any, cell, leader or client")
 	}
 	if o.Secret != nil {
 		if o.Token, err = o.Secret.Sign(auth.Claims{Admin: true}, tokenLife); err != nil {
@@ -77,6 +82,11 @@ func New(o Options) (d *Driver, err error) {
 	// A redirected PUT or DELETE would become a GET, and seem to succeed.
 	d.client.CheckRedirect = func(*http.Request, []*http.Request) error {
 		return http.ErrUseLastResponse
+	}
+	if o.Routing == Client {
+		if d.app, err = newApplication(o); err != nil {
+			return nil, err
+		}
 	}
 	d.nodes.Store(new([]*endpoint))
 	for _, u := range o.URLs {
@@ -115,6 +125,9 @@ func (d *Driver) Close() {
 	for _, e := range *d.nodes.Load() {
 		e.close()
 	}
+	if d.app != nil {
+		d.app.client.Close()
+	}
 	d.client.CloseIdleConnections()
 }
 
@@ -129,6 +142,10 @@ func (d *Driver) URLs() (urls []string) {
 // Prepare readies the driver to send rate calls a second to these firms: it learns their cells
 // if it routes by them, and opens the connections that such a load will need.
 func (d *Driver) Prepare(ctx context.Context, firms []*ledger.Firm, rate float64) error {
+	if d.app != nil {
+		d.app.prepare(ctx, firms)
+		return nil
+	}
 	used := *d.nodes.Load()
 	if d.o.Routing == Cell {
 		var err error
@@ -201,11 +218,20 @@ func (d *Driver) Authorize(ctx context.Context, f *ledger.Firm) error {
 	var issued struct{ Token string }
 	err := d.call(ctx, http.MethodPost, databases+f.Name+"/tokens", &issued)
 	d.route(f).head = requestHead(f.Name, issued.Token)
+	if d.app != nil {
+		d.app.tokens.Store(f.Name, issued.Token)
+	}
 	return err
 }
 
 // Send implements load.Target.
-func (d *Driver) Send(c *load.Call) { d.send(request{Call: c, route: d.route(c.Firm)}) }
+func (d *Driver) Send(c *load.Call) {
+	if d.app != nil && !c.Kind.Reports() {
+		go d.app.send(c)
+		return
+	}
+	d.send(request{Call: c, route: d.route(c.Firm)})
+}
 
 func (d *Driver) send(r request) {
 	const attempts = 4 // at finding a node that takes connections

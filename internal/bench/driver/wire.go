@@ -108,7 +108,7 @@ func parse(status int, body []byte) (resp hrana.Response, _ ledger.Outcome, err 
 		err = firstError(resp)
 	}
 	switch {
-	case hasCode(err, "NOT_APPLIED"):
+	case hasCode(err, "NOT_APPLIED"), hasCode(err, "DATABASE_SUSPENDED"):
 		return resp, ledger.Refused, nil
 	case hasCode(err, "OUTCOME_UNKNOWN"):
 		return resp, ledger.Unknown, nil

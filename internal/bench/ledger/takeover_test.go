@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/memory"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -33,7 +34,9 @@ func takeOver(b *testing.B, rows, postings int) {
 	conn.Close()
 	fs, err := disk.NewOS(b.TempDir())
 	check(err)
-	store := pages.NewPool(fs, pages.Options{}).Store("a", "a", pages.Position{})
+	pool := pages.NewPool(fs, pages.Options{Node: memory.NewAccount(3 << 30)})
+	pool.SetKeepRoom(1 << 30)
+	store := pool.Store("a", "a", pages.Position{})
 	defer store.Close()
 	head, index := store.Head(), uint64(1)
 	_, err = head.WriteAt(seed.data, 0)
@@ -78,7 +81,8 @@ func takeOver(b *testing.B, rows, postings int) {
 
 	head.Close()
 	began = time.Now()
-	check(store.StandBy())
+	_, err = store.StandBy(index, pages.CacheAll)
+	check(err)
 	b.ReportMetric(float64(time.Since(began).Nanoseconds())/float64(postings), "standby-ns/posting")
 	began = time.Now()
 	head = store.Head()

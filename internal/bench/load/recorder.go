@@ -17,9 +17,10 @@ type Recorder struct {
 
 	mu       sync.Mutex
 	seconds  []report.Second
-	misses   int64     // calls of the main kind that failed or took longer than the limit
-	excluded string    // a node,
-	returned time.Time // until then, unless that is zero
+	misses   int64                 // calls of the main kind that failed or took longer than the limit
+	excluded map[string]bool       // nodes,
+	stranded map[*ledger.Firm]bool // and firms,
+	returned time.Time             // until then, unless that is zero
 	firms    map[*ledger.Firm]stall
 	longest  time.Duration        // of all stalls so far
 	reports  map[*ledger.Firm]int // under way
@@ -57,12 +58,18 @@ func (r *Recorder) watchStall(c *Call, ok bool, now time.Time) {
 	r.firms[c.Firm] = s
 }
 
-// Exclude leaves out of the latency figures the calls to a node that end from now on.
-// They are still counted and audited.
-func (r *Recorder) Exclude(node string) {
+// Exclude leaves out of the latency figures the calls to a node that end from now on, and those
+// for firms that have lost their majority with it. They are still counted and audited.
+func (r *Recorder) Exclude(node string, stranded ...*ledger.Firm) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.excluded, r.returned = node, time.Time{}
+	if r.excluded == nil || !r.returned.IsZero() {
+		r.excluded, r.stranded, r.returned = map[string]bool{}, map[*ledger.Firm]bool{}, time.Time{}
+	}
+	r.excluded[node] = true
+	for _, f := range stranded {
+		r.stranded[f] = true
+	}
 }
 
 // Readmit ends the exclusion for the calls that are due from a moment on. Earlier ones stay out
@@ -165,11 +172,13 @@ func (r *Recorder) ended(c *Call, o ledger.Outcome) {
 		r.reports[c.Firm]--
 		refusals = &s.Beside.ReportRefusals
 	}
-	excluded := r.excluded != "" && c.Node == r.excluded &&
-		(r.returned.IsZero() || c.Due.Before(r.returned))
-	if o == ledger.Refused && !excluded {
+	during := r.returned.IsZero() || c.Due.Before(r.returned)
+	silenced, stranded := during && r.excluded[c.Node], during && r.stranded[c.Firm]
+	// However a stranded firm's call ends, its client has waited that long to learn that it could not be served.
+	if !silenced && (o == ledger.Refused || stranded) {
 		refusals.Record(took)
 	}
+	excluded := silenced || stranded
 	if count(tally(s, c), o, took, excluded); c.reporting {
 		count(&s.Beside.Reporting, o, took, excluded)
 	}

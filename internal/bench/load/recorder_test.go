@@ -24,6 +24,21 @@ func TestCallsToAFailedNodeAreLeftOutByWhenTheyWereDue(t *testing.T) {
 	}
 }
 
+func TestCallsWithoutAMajorityCountOnlyAsRefusals(t *testing.T) {
+	start, stranded := time.Now().Add(-time.Second), new(ledger.Firm)
+	r := newRecorder(start, Batch)
+	r.Exclude("a")
+	r.Exclude("b", stranded)
+	for _, c := range []*Call{{Node: "a"}, {Node: "b"}, {Node: "c"}, {Node: "c", Firm: stranded}} {
+		c.Due = start
+		r.offered(c)
+		r.ended(c, ledger.Unknown)
+	}
+	if s := r.Peek(0); s.Writes.Excluded != 3 || s.Writes.Unknown != 1 || s.Refusals.Quantile(1) < 1000 {
+		t.Fatalf("%+v, and a refusal took %v ms", s.Writes, s.Refusals.Quantile(1))
+	}
+}
+
 func TestPostingsDuringAReportOfTheirFirmAreTalliedAgain(t *testing.T) {
 	start := time.Now()
 	r, a, b := newRecorder(start, Batch), new(ledger.Firm), new(ledger.Firm)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 const writesPerRead = 10
@@ -21,6 +22,8 @@ type Flow struct {
 	Shares []float64
 	Rate   float64
 	Timed  Timer // for reports
+	// Punctual spends a waking of a thread on each call, so as to send it on time. Go's timers are up to a millisecond late.
+	Punctual bool
 }
 
 // OneFirm returns a flow that all goes to one firm.
@@ -69,6 +72,19 @@ func (s *Stream) Stop() int {
 	return seconds
 }
 
+func sleeper(punctual bool) (sleepUntil func(time.Time), release func()) {
+	if punctual {
+		if w, err := poll.NewWaiter(); err == nil { // or else the report shows the lateness
+			return func(due time.Time) {
+				for time.Now().Before(due) {
+					w.Wait(due)
+				}
+			}, w.Close
+		}
+	}
+	return func(due time.Time) { time.Sleep(time.Until(due)) }, func() {}
+}
+
 func (s *Stream) pace(f Flow, rate func() float64, beside bool) {
 	// Arrivals have no memory, so a long wait may be cut short and drawn anew at the new rate.
 	const patience = 100 * time.Millisecond
@@ -81,11 +97,13 @@ func (s *Stream) pace(f Flow, rate func() float64, beside bool) {
 	if f.Kind.Posts() && !beside {
 		reads = 1.0 / writesPerRead
 	}
+	sleepUntil, release := sleeper(f.Punctual)
+	defer release()
 	for offset := time.Duration(0); ; {
 		wait := rand.ExpFloat64() / (rate() * total * (1 + reads))
 		offset += time.Duration(min(wait, patience.Seconds()) * float64(time.Second))
 		due := s.start.Add(offset)
-		time.Sleep(time.Until(due))
+		sleepUntil(due)
 		if offset >= time.Duration(s.end.Load()) {
 			return
 		}

@@ -56,7 +56,7 @@ func (p *Phase) judge() (findings []Finding) {
 		return []Finding{{Measured: "the scenario failed"}}
 	}
 	for _, b := range p.Bar.Figures {
-		findings = append(findings, p.check(b))
+		findings = append(findings, p.check(b)...)
 	}
 	span := p.Seconds[min(p.Events[p.Bar.Event].Second+p.Bar.HoldsFrom, len(p.Seconds)):]
 	held := Finding{Measured: "too short to hold for 10 s"}
@@ -72,19 +72,28 @@ func (p *Phase) judge() (findings []Finding) {
 	return findings
 }
 
-func (p *Phase) check(b Bound) Finding {
-	i := slices.IndexFunc(p.Figures, func(f Figure) bool { return f.Name == b.Name })
-	if i < 0 {
-		return Finding{Measured: b.Short + " not measured"}
+// check judges each figure that a bound names. A phase with several faults has several.
+func (p *Phase) check(b Bound) (findings []Finding) {
+	for _, f := range p.Figures {
+		if f.Name != b.Name {
+			continue
+		}
+		if f.Unit == "s" {
+			f.Value, f.Unit = 1e3*f.Value, "ms"
+		}
+		value := Count(f.Value)
+		if f.Unit == "%" {
+			value = fmt.Sprintf("%.2f", f.Value)
+		}
+		findings = append(findings, Finding{
+			Measured: fmt.Sprintf("%s %s %s", b.Short, value, f.Unit),
+			Met:      f.Value >= b.AtLeast && (b.AtMost == 0 || f.Value <= b.AtMost),
+		})
 	}
-	f := p.Figures[i]
-	if f.Unit == "s" {
-		f.Value, f.Unit = 1e3*f.Value, "ms"
+	if findings == nil {
+		return []Finding{{Measured: b.Short + " not measured"}}
 	}
-	return Finding{
-		Measured: fmt.Sprintf("%s %s %s", b.Short, Count(f.Value), f.Unit),
-		Met:      f.Value >= b.AtLeast && (b.AtMost == 0 || f.Value <= b.AtMost),
-	}
+	return findings
 }
 
 // MetBar reports whether the phase has no finding against it.

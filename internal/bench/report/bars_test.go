@@ -3,6 +3,7 @@ package report
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestAFaultIsJudgedByEachPartOfItsBar(t *testing.T) {
@@ -19,6 +20,7 @@ func TestAFaultIsJudgedByEachPartOfItsBar(t *testing.T) {
 		"the next is not":               {kill, map[int]int64{6: 101}, quick, false},
 		"a window spans the return":     {kill, map[int]int64{12: 60, 21: 60}, quick, false},
 		"a figure is too high":          {kill, nil, []Figure{{"writes", 401, "ms"}}, false},
+		"a second figure is too high":   {kill, nil, []Figure{quick[0], {"writes", 401, "ms"}}, false},
 		"a figure is in seconds":        {kill, nil, []Figure{{"writes", 12, "s"}}, false},
 		"a figure is missing":           {kill, nil, nil, false},
 		"a figure is too low":           {Bar{Figures: []Bound{{Name: "writes", AtLeast: 500}}}, nil, quick, false},
@@ -33,7 +35,17 @@ func TestAFaultIsJudgedByEachPartOfItsBar(t *testing.T) {
 		}
 		r.Phases = append(r.Phases, p)
 	}
-	if table := r.Table(); !strings.Contains(table, "kill: 2 of 10 met the bar") {
+	if table := r.Table(); !strings.Contains(table, "kill: 2 of 11 met the bar") {
 		t.Error(table)
+	}
+}
+
+func TestOnlyQuickSuccessesAreInTime(t *testing.T) {
+	tally := Tally{Offered: 5, OK: 3, Refused: 1, Excluded: 1}
+	for _, ms := range []time.Duration{1, 148, 151} {
+		tally.Latency.Record(ms * time.Millisecond)
+	}
+	if got := tally.InTime(); got != 50 {
+		t.Errorf("%v%% are in time", got)
 	}
 }

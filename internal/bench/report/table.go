@@ -83,7 +83,7 @@ func (p *Phase) Details() string {
 			s.RefusalP99, s.RefusalMax)
 	}
 	if n := p.Summary.Excluded; n > 0 {
-		fmt.Fprintf(&b, "  requests sent to the failed node, not counted: %d\n", n)
+		fmt.Fprintf(&b, "  requests to a failed node or without a majority, not counted: %d\n", n)
 	}
 	return b.String()
 }

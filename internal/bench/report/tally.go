@@ -96,7 +96,7 @@ type Tally struct {
 	Refused  int64     `json:"refused,omitzero"`
 	Unknown  int64     `json:"unknown,omitzero"`
 	Dropped  int64     `json:"dropped,omitzero"`  // the generator had no connection for them
-	Excluded int64     `json:"excluded,omitzero"` // sent to a node that the scenario silenced
+	Excluded int64     `json:"excluded,omitzero"` // sent to a silenced node, or for a database without a majority
 	Latency  Histogram `json:"latency,omitzero"`  // of those that are OK
 }
 
@@ -123,6 +123,19 @@ func (t Tally) Quantile(q float64) Millis {
 	return t.Latency.Quantile(rank / float64(t.OK))
 }
 
+// InTime returns the percentage of the requests that were OK within the limit.
+func (t Tally) InTime() float64 {
+	var quick int64
+	if t.Latency.hdr != nil {
+		for _, bar := range t.Latency.hdr.Distribution() {
+			if Millis(bar.To)/1e3 < Limit {
+				quick += bar.Count
+			}
+		}
+	}
+	return ratio(100*float64(quick), float64(t.Offered-t.Excluded))
+}
+
 // Usage is what one or more nodes consumed over some time.
 type Usage struct {
 	// Counters, which add up.
@@ -130,6 +143,7 @@ type Usage struct {
 	Syncs     float64 `json:"syncs"`
 	LogSyncs  float64 `json:"log_syncs"`
 	Entries   float64 `json:"log_entries"`
+	Logged    float64 `json:"log_written_bytes"`
 	DiskBytes float64 `json:"disk_bytes"`
 	Elections float64 `json:"elections"`
 	Handovers float64 `json:"handovers"`
@@ -163,6 +177,7 @@ func (u *Usage) addCounters(other Usage, sign float64) {
 	u.Syncs += sign * other.Syncs
 	u.LogSyncs += sign * other.LogSyncs
 	u.Entries += sign * other.Entries
+	u.Logged += sign * other.Logged
 	u.DiskBytes += sign * other.DiskBytes
 	u.Elections += sign * other.Elections
 	u.Handovers += sign * other.Handovers

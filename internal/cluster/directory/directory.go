@@ -18,6 +18,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
@@ -263,6 +264,7 @@ func (d *Directory) Find(ctx context.Context, name string) (e Entry, err error) 
 // names another group if the name was not free.
 func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owner string) (
 	Entry, error) {
+	t := d.cluster.Topology()
 	return d.draw(ctx, name, hrana.SQL(`
 		INSERT INTO databases (name, hash, id, state, nodes, owner, rescues, not_before)
 		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 1, '', ?4, ?5,
@@ -270,8 +272,8 @@ func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owne
 		WHERE `+owned+` AND NOT EXISTS
 			(SELECT 1 FROM databases WHERE name = ?1 AND (state != 0 OR id = ?3))
 		ON CONFLICT DO UPDATE SET id = ?3, state = 1, nodes = '', nodes_at = 0, owner = ?4,
-			migrated = 0, refused = 0, refusal = '', rescues = ?5`,
-		name, topology.Hash(name), group, owner, d.cluster.Topology().Rescues))
+			migrated = 0, refused = iif(?6, `+lastUnmigrated+`, 0), refusal = '', rescues = ?5`,
+		name, topology.Hash(name), group, owner, t.Rescues, t.Allows(format.Fourth)))
 }
 
 // Restart passes a reservation from a group whose creation failed to another.
@@ -281,13 +283,14 @@ func (d *Directory) Restart(ctx context.Context, name string, old, group uint64)
 		group, name, old))
 }
 
-// Publish makes a reserved group Live, unless the reservation was abandoned.
+// Publish makes a reserved group Live, unless the reservation was abandoned. Unless migrated is zero, it is that of its [Schema].
 func (d *Directory) Publish(ctx context.Context, name string, group uint64, nodes []string,
-	notBefore int64) (Entry, error) {
+	notBefore, migrated int64) (Entry, error) {
 	return d.change(ctx, name, hrana.SQL(`UPDATE databases
-		SET state = 2, nodes = ?, owner = '', not_before = max(not_before, ?)
+		SET state = 2, nodes = ?, owner = '', refused = 0, not_before = max(not_before, ?),
+			migrated = coalesce(nullif(?, 0), migrated)
 		WHERE name = ? AND id = ? AND state = 1 AND `+owned,
-		strings.Join(nodes, " "), notBefore, name, group))
+		strings.Join(nodes, " "), notBefore, migrated, name, group))
 }
 
 // Revoke raises the NotBefore of a Live group, provided that it is still old or that old is zero.
@@ -309,13 +312,19 @@ func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Ent
 // it there, and in Owner while the name stays free, so that of several deletions one succeeds.
 func (d *Directory) Free(ctx context.Context, name string, group uint64, tombstone *membership.Config,
 	notBefore int64, mark string) (Entry, error) {
-	return d.end(ctx, name, free(name, group, tombstone, notBefore, mark)...)
+	writes := free(name, group, tombstone, notBefore, mark)
+	e, err := d.end(ctx, name, writes...)
+	if LacksTable(err) { // a CREATE has every statement compiled anew, even if the table exists
+		e, err = d.end(ctx, name, append([]hrana.Statement{termsSchema}, writes...)...)
+	}
+	return e, err
 }
 
+// free needs termsSchema.
 func free(name string, group uint64, tombstone *membership.Config, notBefore int64,
 	mark string) []hrana.Statement {
 	return []hrana.Statement{
-		recordDeletion(name, group, tombstone, mark), termsSchema, forgetTerms(group),
+		recordDeletion(name, group, tombstone, mark), forgetTerms(group),
 		hrana.SQL(`UPDATE databases
 			SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?), freed = `+lastFreed+` + 1
 			WHERE name = ? AND id = ? AND owner = '' AND `+owned, mark, notBefore, name, group),

@@ -86,7 +86,7 @@ func (n *node) found() uint64 {
 
 func (n *node) create(name string, group uint64) {
 	must(n.Reserve(n.t.Context(), name, group, "n"))
-	must(n.Publish(n.t.Context(), name, group, []string{"a", "b"}, 1))
+	must(n.Publish(n.t.Context(), name, group, []string{"a", "b"}, 1, 0))
 }
 
 func TestLifeOfAName(t *testing.T) {
@@ -102,9 +102,9 @@ func TestLifeOfAName(t *testing.T) {
 	expect("reserved", must(n.Reserve(ctx, "x", 1, "n")), 1, Creating)
 	expect("a rival", must(n.Reserve(ctx, "x", 2, "n")), 1, Creating)
 	expect("restarted", must(n.Restart(ctx, "x", 1, 3)), 3, Creating)
-	expect("a late publication", must(n.Publish(ctx, "x", 1, nil, 1)), 3, Creating)
+	expect("a late publication", must(n.Publish(ctx, "x", 1, nil, 1, 0)), 3, Creating)
 	expect("abandoned", must(n.Abandon(ctx, "x", 3)), 3, Gone)
-	expect("its creator is fenced", must(n.Publish(ctx, "x", 3, nil, 1)), 3, Gone)
+	expect("its creator is fenced", must(n.Publish(ctx, "x", 3, nil, 1, 0)), 3, Gone)
 	expect("a late reservation", must(n.Reserve(ctx, "x", 3, "n")), 3, Gone)
 
 	n.create("x", 4)
@@ -314,7 +314,7 @@ func TestAFreeNameKeepsItsIDWhileRowsAreDropped(t *testing.T) {
 		if got := must(n.Reserve(ctx, names[i], group, "n")).ID(); got != id {
 			t.Fatalf("after %d ends, a name that nobody used went from id %d to %d", i, id, got)
 		}
-		must(n.Publish(ctx, names[i], group, nil, int64(id)))
+		must(n.Publish(ctx, names[i], group, nil, int64(id), 0))
 		must(n.Free(ctx, names[i], group, nil, 0, ""))
 	}
 	if must(n.Identify(ctx, names[0])).ID() == first {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -50,13 +51,28 @@ func (d *Directory) copyGaps(ctx context.Context, s topology.Shard) error {
 	return err
 }
 
-// DoubtUsage lists every day that a report may cover, up to one. The survivor may have missed tallies and gaps of any
-// of them, since a node that was away writes its own when it returns.
-func (dr *Draft) DoubtUsage(ctx context.Context, today Day) error {
+// addAllGaps lists every day that a report may cover, up to one.
+func addAllGaps(today Day) []hrana.Statement {
 	writes := []hrana.Statement{gapsSchema}
 	for day := today - DaysKept; day <= today; day++ {
 		writes = append(writes, addGap(day))
 	}
-	_, err := dr.directory.step(ctx, dr.shard.System, writes...)
+	return writes
+}
+
+// DoubtUsage lists every day up to one. The survivor may have missed tallies and gaps of any of them, since a node
+// that was away writes its own when it returns.
+func (dr *Draft) DoubtUsage(ctx context.Context, today Day) error {
+	_, err := dr.directory.step(ctx, dr.shard.System, addAllGaps(today)...)
 	return err
+}
+
+// DoubtUsage has every shard list every day up to one, for databases that arrive without their counts.
+func (d *Directory) DoubtUsage(ctx context.Context, today Day) error {
+	return work.Parallel(d.shards(), fanOut, func(_ int, s topology.Shard) error {
+		return systemsql.Retry(ctx, func() error {
+			_, err := d.OnShard(ctx, s, addAllGaps(today)...)
+			return err
+		})
+	})
 }

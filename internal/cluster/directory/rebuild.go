@@ -109,7 +109,7 @@ func (dr *Draft) Complete(ctx context.Context, listed []Entry, claims []Claim, d
 	if len(rows) < len(latest) || len(ended) < len(groups) {
 		return errNoAnswer
 	}
-	var writes []hrana.Statement
+	writes := []hrana.Statement{termsSchema}
 	for name, c := range latest {
 		row := rows[name]
 		if !ended[c.Group].Deleted && dr.horizon.missed(c, row) {

@@ -25,6 +25,17 @@ const PastUnknown = -1
 // PastUnknown reports that. It goes for the database's copies too.
 func (s Schema) PastUnknown() bool { return s.Migrated == PastUnknown }
 
+// A creation that fails must not lose what the row knew of the name's last database, which may yet be undeleted. So from
+// Reserve to Publish, and after Abandon, refused holds that database's group, if it was made here and had no migration.
+// lastUnmigrated is that, for a row that is Gone.
+const lastUnmigrated = `CASE WHEN migrated != 0 THEN 0
+	WHEN EXISTS (SELECT 1 FROM deletions WHERE deletions.id = databases.id) THEN id ELSE refused END`
+
+// Describes reports whether the row's Schema.Migrated holds for a group, which may have been deleted.
+func (e Entry) Describes(group uint64) bool {
+	return e.Group == group || e.State != Live && uint64(e.Schema.Refused) == group
+}
+
 // NotePastUnknown is for a database that is being created.
 func (d *Directory) NotePastUnknown(ctx context.Context, name string) error {
 	return d.NotePastUnknownOf(ctx, name, 0)

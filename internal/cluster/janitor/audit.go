@@ -89,7 +89,16 @@ func (a *audit) gather(ctx context.Context, tenants []multiraft.Status) {
 	for i, s := range tenants {
 		names[i] = s.Config.Name
 	}
-	a.entries = a.directory.GetMany(ctx, names)
+	a.Router.NoteListed(func() map[string]uint64 {
+		a.entries = a.directory.GetMany(ctx, names)
+		groups := make(map[string]uint64, len(tenants))
+		for i, name := range names {
+			if listed(a.entries[name], &tenants[i]) {
+				groups[name] = tenants[i].Group
+			}
+		}
+		return groups
+	})
 
 	var suspects []directory.Entry
 	for _, s := range tenants {

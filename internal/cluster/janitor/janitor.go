@@ -54,7 +54,7 @@ func New(m *members.Members, g *remote.Groups, h *hints.Hints, review func()) *J
 	j.loadMemory()
 	j.SweepSoon()
 	m.Subscribe(members.Events{Changed: func(old, v *members.View) {
-		if old != nil && old.Rescues != v.Rescues {
+		if old != nil && old.Losses != v.Losses { // the router has dropped its listings
 			j.SweepSoon()
 		}
 		if old != nil {
@@ -121,7 +121,7 @@ const (
 // Doubt may run on the engine's loop. The delay lets a deletion in progress finish its own work.
 func (j *Janitor) Doubt(group uint64) { j.schedule(group, 500*time.Millisecond, true) }
 
-// CheckLater has a new replica checked once its creation should be over.
+// CheckLater has a new replica checked once its creation or its move should be over. It may run on the engine's loop.
 func (j *Janitor) CheckLater(group uint64) { j.schedule(group, probation, false) }
 
 func (j *Janitor) tidy(ctx context.Context) {

@@ -38,10 +38,14 @@ func (r *round) act(ctx context.Context) bool {
 	r.move(ctx, moves, urgent)
 
 	transfers, why := r.Strays(r.groups, maxTransfers), "cell"
-	if len(transfers) == 0 && r.shed {
+	// While some are on their way, the figures would have more sent after them.
+	if len(transfers) == 0 && r.shed && !r.inviting {
 		transfers, why = r.Shed(r.groups, maxTransfers), "load"
 	}
-	if len(transfers) == 0 && r.calm && !r.pressed() {
+	if len(transfers) == 0 && r.shedSystems && !r.inviting {
+		transfers, why = r.ShedSystems(r.groups, maxTransfers), "system load"
+	}
+	if len(transfers) == 0 && r.calm && !r.pressed() && !r.inviting {
 		transfers, why = r.Level(r.groups, maxTransfers), "count"
 	}
 	if len(transfers) > 0 {
@@ -53,9 +57,12 @@ func (r *round) act(ctx context.Context) bool {
 		r.rest = max(r.rest, supplierRest)
 	}
 	if r.shed {
-		r.timing.didShed(time.Now())
+		r.timing.tenants.didShed(time.Now())
 	}
-	return uneven || len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
+	if r.shedSystems {
+		r.timing.systems.didShed(time.Now())
+	}
+	return uneven || r.inviting || len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
 }
 
 // supplierRest follows a look that finds nothing to do while a node is being refilled. Groups then change
@@ -88,10 +95,6 @@ func (r *round) censusLags() bool {
 	return changed > 8+databases/100
 }
 
-// gentleShedTime takes the place of shedTime while nothing is refused. For its first seconds a busy database costs
-// its new leader three times the usual CPU, and a node that has returned gets them from all others at once.
-const gentleShedTime = 12 * time.Second
-
 func (r *round) transfer(ctx context.Context, transfers []placement.Transfer) {
 	load, least := busyLoad/5.0, idlePause // so that a little load takes little time
 	for _, t := range transfers {
@@ -100,13 +103,9 @@ func (r *round) transfer(ctx context.Context, transfers []placement.Transfer) {
 	if r.busy() {
 		least = quietPause
 	}
-	over := shedTime
-	if r.busy() && !r.reports[r.Self.Name].Refusing {
-		over = gentleShedTime
-	}
 	for _, t := range transfers {
 		r.Host.Transfer(t.Group.ID, t.To.Name)
-		share := time.Duration(t.Group.Load / load * float64(over))
+		share := time.Duration(t.Group.Load / load * float64(shedTime))
 		if !work.Sleep(ctx, min(max(share, least), maxPause)) || r.outdated(ctx) {
 			return
 		}

@@ -45,13 +45,14 @@ const (
 	// A node that lacks shyBytes of its replicas is given no leaderships.
 	shyBytes     = 32 << 20
 	maxMoveBytes = 64 << 20
-	// In a cell that commits more than busyLoad times a second, it is a quarter of that.
+	// In a cell that commits more than busyLoad times a second, it has a quarter of the moves, which cost CPU.
 	busyLoad = 500
 	// A node that has more than shyReplays files to replay or to read is given none either.
 	shyReplays = 16
 
 	// Each handover costs an election, and a busy database's a cold start too. So there is a pause
-	// after each, and in a busy cell the load that changes hands is spread over shedTime.
+	// after each, and in a busy cell the load that changes hands is spread over shedTime. The node that gets it
+	// may take longer: see multiraft/handback.go.
 	maxTransfers                    = 512
 	idlePause, quietPause, maxPause = 5 * time.Millisecond, 10 * time.Millisecond, time.Second
 	shedTime                        = 5 * time.Second
@@ -82,6 +83,8 @@ type Keeper struct {
 	// What the last round saw of this node, when it ran, and when the situation last changed.
 	own              ownState
 	ranAt, changedAt time.Time
+	// inviting says that leaders which it has handed over were yet to leave when the round began.
+	inviting bool
 
 	// refusals holds the cells that would take no databases, and why.
 	refusals map[int]refusal
@@ -134,6 +137,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		now, stats := time.Now(), k.Host.Stats()
 		k.survey.Traffic().Sample(now, stats)
+		k.inviting = stats.Invited > 0
 		pause := idleRound
 		if !k.mayBackOff(now, stats) && k.runRound(ctx) {
 			pause = busyRound
@@ -171,7 +175,7 @@ type round struct {
 	reports map[string]*survey.Report
 	nodes   map[string]*placement.Node // the cell, and others as the groups name them
 
-	calm, shed bool
+	calm, shed, shedSystems bool
 
 	sawAll   bool               // it has drawn a new sample
 	statuses []multiraft.Status // of the groups that it minds
@@ -204,7 +208,7 @@ func (k *Keeper) runRound(ctx context.Context) bool {
 	r.updatePenalty()
 
 	situation := r.situation()
-	if situation == k.settled && !r.shed {
+	if situation == k.settled && !r.shed && !r.shedSystems {
 		return false
 	}
 	k.changedAt = r.now
@@ -231,15 +235,17 @@ func (r *round) assess() {
 		if report := r.reports[n.Name]; report != nil {
 			// A node that is catching up would make a poor leader, and its figures are not yet true. But that
 			// takes minutes at peak, so while calls are refused it gets the databases that it has level.
-			n.Shy = n.Shy || report.Warming || r.catchesUp(n) && !survey.ShortOfCPU(r.reports) ||
-				report.Stats.Replaying+report.Stats.Cold > shyReplays
+			refused := r.timing.refused(r.now, n.Name, report.Refusing)
+			n.Shy = n.Shy || refused || report.Warming || r.catchesUp(n) && !survey.ShortOfCPU(r.reports) ||
+				report.Stats.Replaying > shyReplays
 			databases += report.Census.Databases
 			leaderless += max(0, report.Stats.Leaderless-report.Stats.Unavailable)
 		}
 	}
 	r.calm = r.timing.calm(r.now, r.Cell, databases, leaderless)
 	r.Selective = r.timing.selective(r.now, r.Cell)
-	r.shed = r.timing.shed(r.now, r.Overloaded())
+	r.shed = r.timing.tenants.shed(r.now, r.Overloaded())
+	r.shedSystems = r.timing.systems.shed(r.now, r.SystemsOverloaded())
 }
 
 func (r *round) catchesUp(n *placement.Node) bool {
@@ -311,7 +317,7 @@ func (r *round) busy() bool {
 
 func (r *round) pace() placement.Budget {
 	if r.busy() {
-		return placement.Budget{Moves: maxMoves / 4, Bytes: maxMoveBytes / 4}
+		return placement.Budget{Moves: maxMoves / 4, Bytes: maxMoveBytes}
 	}
 	return placement.Budget{Moves: maxMoves, Bytes: maxMoveBytes}
 }

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,8 @@ const (
 	selectiveFor = 4 * time.Second
 	// holdsFor is how long the bytes of one move may keep others from starting.
 	holdsFor = 10 * time.Second
+	// refusedFor is how long a node is given no leaders after it has refused calls. Overload has lulls.
+	refusedFor = 5 * time.Second
 )
 
 // timing decides what takes time to know. Each method is one step: it is handed the time and what a
@@ -36,14 +39,16 @@ type timing struct {
 	// late is the most replicas that the cell's latecomers have had in this shape, since lateSince.
 	late      float64
 	lateSince time.Time
-	// fairUntil is the last time at which this node's share of the load counts as fair.
-	fairUntil time.Time
+	// The node's shares of the load on tenants and on system databases.
+	tenants, systems share
+	// refusedAt is when each cell mate last reported that it refuses calls.
+	refusedAt map[string]time.Time
 	// movingSince has the groups that were on their way at the last look.
 	movingSince map[uint64]time.Time
 }
 
 func newTiming(deadAfter time.Duration) timing {
-	return timing{deadAfter: deadAfter, downSince: map[string]time.Time{}}
+	return timing{deadAfter: deadAfter, downSince: map[string]time.Time{}, refusedAt: map[string]time.Time{}}
 }
 
 // dead reports whether a node's replicas should be rebuilt elsewhere.
@@ -58,6 +63,16 @@ func (t *timing) dead(now time.Time, node string, heard, givenUp bool) bool {
 		return givenUp || now.Sub(since) >= t.deadAfter
 	}
 	return false
+}
+
+// refused reports whether a node refuses calls, or has lately.
+func (t *timing) refused(now time.Time, node string, refusing bool) bool {
+	if refusing {
+		t.refusedAt[node] = now
+	}
+	maps.DeleteFunc(t.refusedAt, func(_ string, at time.Time) bool { return now.Sub(at) >= refusedFor })
+	_, lately := t.refusedAt[node]
+	return lately
 }
 
 // remaining returns what the moves under way leave of an allowance. One that has taken long still
@@ -129,12 +144,15 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-// shed reports whether the node has had more than its share of the load for long enough.
-func (t *timing) shed(now time.Time, overloaded bool) bool {
-	if !overloaded && now.After(t.fairUntil) {
-		t.fairUntil = now
+// A share of a load counts as fair until a time.
+type share struct{ fairUntil time.Time }
+
+// shed reports whether the node has had more than its share for long enough.
+func (s *share) shed(now time.Time, overloaded bool) bool {
+	if !overloaded && now.After(s.fairUntil) {
+		s.fairUntil = now
 	}
-	return now.Sub(t.fairUntil) > loadLasts
+	return now.Sub(s.fairUntil) > loadLasts
 }
 
-func (t *timing) didShed(now time.Time) { t.fairUntil = now.Add(loadSettles) }
+func (s *share) didShed(now time.Time) { s.fairUntil = now.Add(loadSettles) }

@@ -56,10 +56,10 @@ func TestACellIsCalmOnlyWhileItsFiguresHold(t *testing.T) {
 
 func TestLoadIsShedOnceItHasLastedAndSettled(t *testing.T) {
 	timing := newTiming(time.Minute)
-	if timing.shed(at(0), false) || timing.shed(at(3), true) || !timing.shed(at(4), true) {
+	if timing.tenants.shed(at(0), false) || timing.tenants.shed(at(3), true) || !timing.tenants.shed(at(4), true) {
 		t.Fatal("it must last three seconds")
 	}
-	if timing.didShed(at(4)); timing.shed(at(9), true) || !timing.shed(at(10), true) {
+	if timing.tenants.didShed(at(4)); timing.tenants.shed(at(9), true) || !timing.tenants.shed(at(10), true) {
 		t.Fatal("the next must wait for the last to show")
 	}
 }
@@ -96,5 +96,17 @@ func TestAMoveThatNeverEndsLetsOthersStart(t *testing.T) {
 	timing.remaining(now, allowance, nil)
 	if left := timing.remaining(now, allowance, stuck); left.Bytes > 0 {
 		t.Errorf("the same database's next move leaves %v", left)
+	}
+}
+
+func TestALullInAnOverloadInvitesNoLeaders(t *testing.T) {
+	timing, began := newTiming(time.Minute), time.Now()
+	for _, step := range []struct {
+		after          time.Duration
+		refusing, want bool
+	}{{0, false, false}, {time.Second, true, true}, {4 * time.Second, false, true}, {6 * time.Second, false, false}} {
+		if got := timing.refused(began.Add(step.after), "a", step.refusing); got != step.want {
+			t.Errorf("%+v: %v", step, got)
+		}
 	}
 }

@@ -64,7 +64,7 @@ func (m *Members) Run(ctx context.Context) error {
 		}
 		m.catchUp(ctx)
 		var unlisted error
-		if m.Served() && !m.listed(m.View().Topology, m.Self) {
+		if m.joined.Load() != nil && !m.listed(m.View().Topology, m.Self) {
 			unlisted = m.announce(ctx)
 		}
 		if m.Upkeep.Note("announcing this node's addresses", unlisted); unlisted != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -26,14 +25,14 @@ import (
 func (m *Members) outrunForks(ctx context.Context) {
 	const poll = 100 * time.Millisecond
 	s := m.Host.Stats()
-	for ; s.Asking || s.Unchecked || m.View() == nil; s = m.Host.Stats() {
+	for ; s.Asking || s.Unchecked || m.View() == nil || m.Outdated() != nil; s = m.Host.Stats() {
 		if !work.Sleep(ctx, poll) {
 			return
 		}
 	}
-	// Only a cluster that records them can tell whether a crash has cut this short after an earlier confirmation.
+	// The record tells whether a crash has cut this short after an earlier confirmation.
 	confirmed := func(t *topology.Topology) bool {
-		return s.Confirmation != 0 && t.Confirmed[m.Self.Name] != s.Confirmation && (s.JustConfirmed || t.Allows(format.Third))
+		return s.Confirmation != 0 && t.Confirmed[m.Self.Name] != s.Confirmation
 	}
 	unwitnessed := s.KeeperWasSilent && m.View().nearRoot()
 	due := func(t *topology.Topology) bool { return unwitnessed || confirmed(t) }
@@ -55,7 +54,7 @@ func (m *Members) outrunForks(ctx context.Context) {
 // no start shows it, so the first change after one leaps, unless every member is there to tell of a later version.
 // Until that change, such a version can still heal the root.
 func (m *Members) mayFork(v *View) bool {
-	return !m.amended && m.restored > 0 && v.nearRoot() && v.Allows(format.Third) && (len(v.Shares) > 1 ||
+	return !m.amended && m.restored > 0 && v.nearRoot() && (len(v.Shares) > 1 ||
 		slices.ContainsFunc(v.Mates, func(mate string) bool { return m.Host.Peer(mate) != multiraft.PeerUp }))
 }
 

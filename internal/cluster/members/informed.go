@@ -9,7 +9,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // A node that starts may lack a version that it once recorded, since its disk may have been emptied or restored.
@@ -19,7 +18,7 @@ const (
 	callRemembers rpc.Method[rpc.None, bool] = "remembers"
 
 	// InformedDisks has an empty file for each identity under which the node has been informed, and has recorded what
-	// it learned. Release 0.1.0 empties the folder that it is in.
+	// it learned.
 	InformedDisks = "tmp/informed"
 )
 
@@ -41,9 +40,6 @@ func (m *Members) NoteInformed() {
 // An emptied or retired one has another identity, and a restored one does not pass.
 func (m *Members) Remembers(ctx context.Context, node string) bool {
 	remembers, err := callRemembers.Call(ctx, m.Peers, node, rpc.None{})
-	if errors.Is(err, rpc.ErrNotServed) { // release 0.1.0 cannot say
-		return !m.View().Allows(format.Third)
-	}
 	return remembers && err == nil
 }
 

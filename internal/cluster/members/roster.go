@@ -8,6 +8,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -24,7 +25,9 @@ func (m *Members) CardFor(node string) transport.Card {
 	if v == nil {
 		return transport.Card{}
 	}
-	return transport.Card{Version: v.Version, Mine: entryOf(&v.Self), Yours: entryOf(v.Node(node))}
+	return transport.Card{
+		Version: v.Version, Mine: entryOf(&v.Self), Yours: entryOf(v.Node(node)), Templates: v.Allows(format.Fourth),
+	}
 }
 
 func entryOf(n *topology.Node) transport.Entry {

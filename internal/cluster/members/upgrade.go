@@ -50,26 +50,58 @@ func (m *Members) serveUpgrades() {
 
 // Upgrade raises the cluster's version to the newest that every member reads. It is refused if only
 // some read a newer one, and may be repeated.
-func (m *Members) Upgrade(ctx context.Context) (u Upgraded, _ error) {
+func (m *Members) Upgrade(ctx context.Context) (Upgraded, error) {
 	if err := m.Check(); err != nil {
-		return u, err
+		return Upgraded{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*env.Patience)
 	defer cancel()
-	if _, err := m.ReadRoot(ctx); err != nil {
-		return u, err
+	asked, newest, err := m.askVersions(ctx)
+	if err != nil {
+		return Upgraded{}, err
 	}
+	target := slices.Min(newest)
+	if target <= asked.ClusterVersion && target < slices.Max(newest) {
+		return Upgraded{}, behind(asked, newest, asked.ClusterVersion)
+	}
+	err = m.raise(ctx, asked, target)
+	return Upgraded{asked.ClusterVersion, m.View().ClusterVersion}, err
+}
+
+// askVersions is step 1. It returns the latest view, and the newest version that each of its members reads.
+func (m *Members) askVersions(ctx context.Context) (*View, []format.Version, error) {
+	if _, err := m.ReadRoot(ctx); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
 	asked := m.View()
 	nodes := topology.Names(asked.Members())
-	target, err := m.newestCommon(ctx, nodes, asked.ClusterVersion)
-	if err != nil {
-		return u, err
-	}
-	if asked.ClusterVersion < format.Third && target >= format.Third {
-		if err := m.Directory().NoteAllPastsUnknown(ctx); err != nil {
-			return u, fmt.Errorf("%w: noting which databases have had no migration: %v", outcome.ErrNotApplied, err)
+	newest := make([]format.Version, len(nodes))
+	return asked, newest, work.Parallel(nodes, 64, func(i int, node string) error {
+		reads, err := callReads.Call(ctx, m.Peers, node, rpc.None{})
+		if newest[i] = reads.Newest; err != nil {
+			return fmt.Errorf("%w: every node must say what it reads, so start or remove %s: %v",
+				outcome.ErrNotApplied, node, err)
+		}
+		return nil
+	})
+}
+
+// behind names the members that read nothing newer than a version.
+func behind(asked *View, newest []format.Version, version format.Version) error {
+	var names []string
+	for i, n := range asked.Members() {
+		if newest[i] <= version {
+			names = append(names, n.Name)
 		}
 	}
+	return fmt.Errorf("%w: the build at %s reads nothing newer than version %d; replace it first",
+		outcome.ErrRefused, strings.Join(names, ", "), version)
+}
+
+// raise takes steps 2 and 3.
+func (m *Members) raise(ctx context.Context, asked *View, target format.Version) error {
 	if err := m.Amend(ctx, func(t *topology.Topology) error {
 		if !slices.EqualFunc(t.Members(), asked.Members(),
 			func(a, b topology.Node) bool { return a.Name == b.Name && a.Joined == b.Joined }) {
@@ -78,46 +110,16 @@ func (m *Members) Upgrade(ctx context.Context) (u Upgraded, _ error) {
 		t.ClusterVersion = max(t.ClusterVersion, target)
 		return nil
 	}); err != nil {
-		return u, err
+		return err
 	}
 	v := m.View()
-	u = Upgraded{asked.ClusterVersion, v.ClusterVersion}
-	return u, work.Parallel(nodes, 64, func(_ int, node string) error {
+	return work.Parallel(topology.Names(asked.Members()), 64, func(_ int, node string) error {
 		if _, err := callRecord.Call(ctx, m.Peers, node, offer{Node: m.Self.Name, Version: v.Version}); err != nil {
 			return fmt.Errorf("%w: the cluster is at version %d, but %s may not have recorded that: %v",
 				outcome.ErrUnknown, v.ClusterVersion, node, err)
 		}
 		return nil
 	})
-}
-
-// newestCommon asks some nodes for the newest version that they all read.
-func (m *Members) newestCommon(ctx context.Context, nodes []string, active format.Version) (
-	format.Version, error) {
-	ctx, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
-	newest := make([]format.Version, len(nodes))
-	if err := work.Parallel(nodes, 64, func(i int, node string) error {
-		reads, err := callReads.Call(ctx, m.Peers, node, rpc.None{})
-		if newest[i] = reads.Newest; err != nil {
-			return fmt.Errorf("%w: every node must say what it reads, so start or remove %s: %v",
-				outcome.ErrNotApplied, node, err)
-		}
-		return nil
-	}); err != nil {
-		return 0, err
-	}
-	if common := slices.Min(newest); common > active || common == slices.Max(newest) {
-		return common, nil
-	}
-	var behind []string
-	for i, node := range nodes {
-		if newest[i] <= active {
-			behind = append(behind, node)
-		}
-	}
-	return 0, fmt.Errorf("%w: the build at %s reads nothing newer than version %d; replace it first",
-		outcome.ErrRefused, strings.Join(behind, ", "), active)
 }
 
 // decode reads the cluster's topology. One that this build does not know ends [Members.Run].

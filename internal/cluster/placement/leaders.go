@@ -72,38 +72,60 @@ func (s *scale) give(g *Group, weight float64, allowed func(*Node) bool) *Node {
 			to = n
 		}
 	}
-	if to != nil {
-		s.room[to] -= weight
+	if to == nil {
+		return nil
+	}
+	if s.room[to] -= weight; g.System {
+		s.self.SystemLoad, to.SystemLoad = s.self.SystemLoad-g.Load, to.SystemLoad+g.Load
+	} else {
 		s.self.Leaders, to.Leaders = s.self.Leaders-1, to.Leaders+1
 		s.self.Load, to.Load = s.self.Load-g.Load, to.Load+g.Load
 	}
 	return to
 }
 
-func load(n *Node) *float64    { return &n.Load }
-func leaders(n *Node) *float64 { return &n.Leaders }
+func load(n *Node) *float64       { return &n.Load }
+func systemLoad(n *Node) *float64 { return &n.SystemLoad }
+func leaders(n *Node) *float64    { return &n.Leaders }
 
 // loadTolerance is a difference in calls a second that is never worth an election.
 const loadTolerance = 25
 
-// Overloaded reports whether Self leads so much more of the cell's traffic than another node that
+// Overloaded reports whether Self leads so much more of the tenants' traffic than another node that
 // it should shed some.
-func (v *View) Overloaded() bool {
-	s := v.weigh(load)
+func (v *View) Overloaded() bool { return v.weigh(load).overloaded() }
+
+// SystemsOverloaded is the same for the traffic of system databases.
+func (v *View) SystemsOverloaded() bool { return v.weigh(systemLoad).overloaded() }
+
+func (s *scale) overloaded() bool {
 	// The more calls there are, the less of a gap is chance, and the nearer the busiest node is to its limit.
 	tolerated := min(0.25*s.mean, max(0.06*s.mean, 6*math.Sqrt(s.mean)))
 	return s.excess() > tolerated/5 && s.gap() > max(loadTolerance, tolerated)
 }
 
-// Shed returns up to limit transfers of busy groups that bring Self's load down to the mean.
+// Shed returns up to limit transfers of busy tenants that bring Self's load down to the mean.
 func (v *View) Shed(groups []*Group, limit int) []Transfer {
-	s := v.weigh(load)
-	groups = slices.SortedFunc(slices.Values(groups), func(a, b *Group) int {
-		return cmp.Compare(b.Load, a.Load)
-	})
+	return v.weigh(load).shed(groups, false, limit)
+}
+
+// ShedSystems is the same for system databases.
+func (v *View) ShedSystems(groups []*Group, limit int) []Transfer {
+	return v.weigh(systemLoad).shed(groups, true, limit)
+}
+
+func (s *scale) shed(groups []*Group, systems bool, limit int) []Transfer {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return g.quiet() || g.System != systems })
+	if s.least < s.mean/2 {
+		// A node that is given its whole share gets some of every kind. With only the busiest, which are the largest
+		// too, it would supply most of the next refill, and its own loss would be the hardest to take over.
+		slices.SortFunc(groups, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) }) // ids are random
+	} else {
+		slices.SortFunc(groups, func(a, b *Group) int { return cmp.Compare(b.Load, a.Load) })
+	}
 	var transfers []Transfer
 	for _, g := range groups {
-		if s.excess() <= 0 || len(transfers) == limit || g.quiet() {
+		if s.excess() <= 0 || len(transfers) == limit {
 			break
 		}
 		if !g.Leading || g.Moving {

@@ -35,7 +35,9 @@ type Node struct {
 
 	// The figures are known only for the nodes of one's own cell.
 	Replicas, Leaders float64
-	Load              float64 // calls a second on the databases that it leads
+	// Load and SystemLoad are the calls a second on the tenants and the system databases that it leads. They are
+	// levelled apart: four shards do not divide among six nodes, and tenants would have to make up for that.
+	Load, SystemLoad float64
 }
 
 // Disk grades a node's free space. The gap between the grades keeps replicas from bouncing.

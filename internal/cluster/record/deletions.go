@@ -83,9 +83,12 @@ func WriteDeletions(fsys disk.FS, news []Deletion) error {
 	if err != nil {
 		return err
 	}
-	for _, d := range news {
-		if _, err = f.WriteAt(d.encode(), int64(d.Number)*slotSize); err != nil {
-			break
+	var run []byte // of slots that follow each other
+	for i := 0; i < len(news) && err == nil; i++ {
+		run = append(run, news[i].encode()...)
+		if end := news[i].Number + 1; i+1 == len(news) || news[i+1].Number != end {
+			_, err = f.WriteAt(run, int64(end)*slotSize-int64(len(run)))
+			run = run[:0]
 		}
 	}
 	return errors.Join(err, f.Sync(), f.Close(), fsys.SyncDir("."))

@@ -15,7 +15,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
@@ -175,7 +174,7 @@ func (r *rescue) foundWithoutCopy(ctx context.Context, q founding) (successor, e
 	nodes := slices.DeleteFunc(slices.Clone(r.roll.Answering()), func(node string) bool {
 		return v.Node(node) == nil || v.Node(node).State != topology.Active
 	})
-	if len(nodes) == 0 || !v.Allows(format.Third) { // a node of release 0.1.0 would make an empty one
+	if len(nodes) == 0 {
 		nodes = []string{r.Self.Name}
 	}
 	next, err := callFound.Call(ctx, r.Peers, nodes[q.Group%uint64(len(nodes))], q)

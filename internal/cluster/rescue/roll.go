@@ -29,6 +29,8 @@ type rescue struct {
 	from string   // the node whose copy to keep; empty for the best
 	// withoutDamaged is [WithoutDamaged].
 	withoutDamaged bool
+	// keepsTokens is [KeepTokens].
+	keepsTokens bool
 	// roll is the inventory of the system databases, for which every member was asked.
 	roll *remote.Inventory
 	// disks has the identities that the nodes of the roll have ever had, once they are needed.
@@ -45,6 +47,7 @@ type rescue struct {
 
 func beginRescue(ctx context.Context, op *Operator, lost []string, options ...Option) (_ *rescue, err error) {
 	r := &rescue{Operator: op, lost: lost, rolledAt: time.Now(), withoutDamaged: slices.Contains(options, WithoutDamaged)}
+	r.keepsTokens = slices.Contains(options, KeepTokens)
 	if op.archive != nil && !slices.Contains(options, WithoutBackup) {
 		r.savedOf = op.archive.Consult()
 	}

@@ -12,9 +12,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
@@ -159,6 +161,9 @@ func (r *rescue) announce(ctx context.Context, next successor) error {
 	return r.members.Spread(ctx, r.roll.Answering())
 }
 
+// KeepTokens has a rescue of the root spare all tokens, though the lost nodes alone may have known that one is revoked.
+const KeepTokens = WithoutDamaged + 1
+
 // rootChange asks the arbiter to make a group the root.
 type rootChange struct {
 	Old     uint64
@@ -166,6 +171,11 @@ type rootChange struct {
 	Missing []topology.Identity
 	Lost    []string
 	Revoked auth.Revoked // as the backup has them
+	// EndTokens is for those that the cluster has made, and EndSigned for those from the secret, but the Caller.
+	// They need format.Fourth.
+	EndTokens bool        `json:",omitempty"`
+	EndSigned bool        `json:",omitempty"`
+	Caller    auth.Digest `json:",omitempty"`
 }
 
 // arbiter returns the node that decides between successors of the root, which cannot record its own. It is
@@ -186,18 +196,39 @@ func (r *rescue) succeedRoot(ctx context.Context, p *target, sources []source) (
 	if err := r.markRoot(ctx, root, p.saved.Restrictions); err != nil {
 		return next, err
 	}
-	change := rootChange{p.Group, root, r.missing, r.lost, p.saved.Revoked}
+	p.revoked = !r.keepsTokens && r.members.View().Allows(format.Fourth)
+	change := rootChange{Old: p.Group, Root: root, Missing: r.missing, Lost: r.lost, Revoked: p.saved.Revoked}
+	if r.members.View().Allows(format.Fourth) {
+		change.EndTokens, change.EndSigned, change.Caller = p.revoked, p.revoked && !r.onProvenDisk(p), auth.Caller(ctx).Digest
+	}
 	if _, err := callRoot.Call(ctx, r.Peers, r.arbiter(), change); err != nil {
 		return next, err
 	}
-	r.members.Pull(ctx, r.arbiter())
+	if r.members.Pull(ctx, r.arbiter()); change.EndSigned {
+		p.issuer = r.members.View().Revoked.Signer()
+	}
 	return next, r.announce(ctx, next)
+}
+
+// onProvenDisk reports whether a group had a replica in service on a node that has passed its start, and so was not
+// restored. The revocation of a token from the secret succeeds only at every node, so that one knows of each.
+func (r *rescue) onProvenDisk(p *target) bool {
+	return slices.ContainsFunc(p.Copies, func(c proof.Copy) bool {
+		_, unchecked := r.roll.Awaited[c.Node]
+		return !unchecked
+	})
 }
 
 func (op *Operator) changeRootHere(ctx context.Context, q rootChange) (rpc.None, error) {
 	return rpc.None{}, op.members.ReplaceRoot(ctx, q.Old, q.Root, func(t *topology.Topology) {
 		t.GiveUp(q.Missing, q.Lost)
-		t.Revoked = t.Revoked.Union(q.Revoked)
+		if t.Revoked = t.Revoked.Union(q.Revoked); q.EndTokens {
+			t.Revoked = t.Revoked.WithAllEnded(t.Cluster)
+		}
+		if q.EndSigned {
+			t.Revoked = t.Revoked.WithSignedEnded()
+		}
+		t.Revoked = t.Revoked.Sparing(auth.Identity{Digest: q.Caller})
 		t.CountRescue()
 	})
 }

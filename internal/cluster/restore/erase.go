@@ -10,8 +10,16 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
-	"github.com/flotilla-db/flotilla/internal/format"
 )
+
+// NotErased lists where an erased database's data may still be.
+var NotErased = []string{
+	"the nodes' logs and the free space of their disks, until those are overwritten",
+	"copies that nodes have set aside, which `flotilla set-aside list` shows",
+	"forks and exports",
+	"older archives",
+	"old versions of objects, and unfinished uploads that the store does not list",
+}
 
 // Erase deletes a database, unless it has been, and removes all databases of its name from the archive. It returns how
 // many packs and uploads still have some of it, which go by themselves. It is to be repeated until that is none.
@@ -31,7 +39,7 @@ func (b *Backup) Erase(ctx context.Context, db tenants.Ref) (left int, _ error) 
 		return 0, fmt.Errorf("%w: %q is deleted, but may still be in the backup; repeat the request: %v",
 			outcome.ErrUnknown, db.Name, err)
 	case left > 0:
-		b.tellAll(ctx, callTidy) // or else they do within a minute
+		b.tellAll(ctx, callTidy) // or else they do at their next look
 	}
 	return left, nil
 }
@@ -63,7 +71,7 @@ func (b *Backup) eraseSaved(ctx context.Context, a *reader, name string) (left i
 		return 0, err
 	}
 	busy, failures := askAll(ctx, b, callForget, groups, env.Patience)
-	if err := b.failureInCellOf(name, failures); err != nil && b.View().Allows(format.Third) { // 0.1.0 lacks the call
+	if err := b.failureInCellOf(name, failures); err != nil {
 		return 0, err
 	}
 	left, err = a.Erase(ctx, name, groups, view)

@@ -16,6 +16,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -205,7 +206,25 @@ func (b *Backup) checkID(ctx context.Context, db tenants.Ref) error {
 
 // historyUpTo makes sure that the archive has all of a database's writes up to a state. Alone it cannot tell
 // a database that was idle from one whose last writes are still on their way.
-func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at backup.At) (
+func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at backup.At) (*backup.Life, time.Time, error) {
+	for began := time.Now(); ; {
+		h, since, err := b.tryHistoryUpTo(ctx, a, name, at)
+		early, ok := errors.AsType[tooEarly](err)
+		if !ok {
+			return h, since, err
+		} else if time.Since(began) > takeoverPatience || !work.Sleep(ctx, takeoverPause) {
+			return nil, since, early.Gap
+		}
+	}
+}
+
+// A leader that has just started, or got its database from another cell, takes a moment to find what is saved.
+const takeoverPatience, takeoverPause = 10 * time.Second, 250 * time.Millisecond
+
+// tooEarly is a gap that a leader may yet show to be none.
+type tooEarly struct{ *backup.Gap }
+
+func (b *Backup) tryHistoryUpTo(ctx context.Context, a *reader, name string, at backup.At) (
 	_ *backup.Life, since time.Time, _ error) {
 	var now saved
 	r, err := b.o.Groups.Locate(ctx, name)
@@ -234,10 +253,14 @@ func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at bac
 	if h.Group != r.Group && !h.Passes(at) && len(h.Finals) == 0 && r.Group == 0 { // its mark is on its way
 		return nil, since, h.EndedUnsaved()
 	}
-	if h.Group == r.Group && !h.Passes(at) && !at.Time.IsZero() && !(now.Enough && h.Newest().Reaches(now.Head)) {
+	vouched := now.Enough && h.Newest().Reaches(now.Head) || now.Present.Index != 0 && h.Newest().Lasts(now.Present)
+	switch {
+	case h.Group != r.Group || h.Passes(at) || at.Time.IsZero() || vouched:
+		return h, since, nil
+	case now.Enough || now.Stalled:
 		return nil, since, h.Unsaved()
 	}
-	return h, since, nil
+	return nil, since, tooEarly{h.Unsaved()}
 }
 
 // choose is [backup.Catalog.Choose], given the group that has the name now, if any. The directory says which database
@@ -305,17 +328,22 @@ func (b *Backup) createCopy(ctx context.Context, source string, c Copy, f *scrat
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
+	if source != c.Name {
+		if err := f.dropFeed(); err != nil {
+			return err
+		}
+	}
 	if err := f.migrate(ctx, b.o.Migrations, source, c); err != nil {
 		return err
 	}
 	if err := b.create(ctx, tenants.Ref{Name: c.Name, ID: c.freeID}, f, settings, founded); err != nil {
 		return err
 	}
-	if err := b.o.Migrations.CatchUp(ctx, c.Name); err != nil {
-		return err
+	err := b.o.Migrations.CatchUp(ctx, c.Name)
+	if !errors.Is(err, outcome.ErrUnknown) { // one that has failed a migration exists too
+		b.AwaitSaved(ctx, c.Name) // or for a moment the backup would have only an earlier database of the name
 	}
-	b.AwaitSaved(ctx, c.Name) // or for a moment the backup would have only an earlier database of the name
-	return nil
+	return err
 }
 
 func (b *Backup) create(ctx context.Context, db tenants.Ref, f *scratch, settings multiraft.Settings,

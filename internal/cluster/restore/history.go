@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
@@ -22,8 +23,6 @@ const savePatience = 3 * time.Second
 type want struct {
 	Group uint64
 	Time  time.Time
-	// Confirm is always set. A leader of the last release proves that it leads only if it is.
-	Confirm bool
 }
 
 // saved is how far it has got.
@@ -32,6 +31,8 @@ type saved = saver.Saved
 func (b *Backup) savedHere(ctx context.Context, w want) (saved, error) {
 	ctx, cancel := context.WithTimeout(ctx, savePatience)
 	defer cancel()
+	for b.saverIsDue() && work.Sleep(ctx, savePatience/100) {
+	}
 	var now saved
 	if s := b.saving.Load(); s != nil {
 		var err error
@@ -45,25 +46,52 @@ func (b *Backup) savedHere(ctx context.Context, w want) (saved, error) {
 	return now, nil
 }
 
+// saverIsDue reports whether the node has yet to start one.
+func (b *Backup) saverIsDue() bool {
+	v := b.View()
+	return b.saving.Load() == nil && v != nil && v.Backup.Archive != "" && v.Backup.Conflict == ""
+}
+
 // awaitSaved is zero if the database has no leader.
 func (b *Backup) awaitSaved(ctx context.Context, r route.Route, upTo time.Time) saved {
 	ctx, cancel := context.WithTimeout(ctx, savePatience+time.Second)
 	defer cancel()
-	answer, _, _ := remote.AtLeader(ctx, b.o.Groups, r, callSaved, want{r.Group, upTo, true})
+	answer, _, _ := remote.AtLeader(ctx, b.o.Groups, r, callSaved, want{r.Group, upTo})
 	return answer
 }
 
 // AwaitSaved gives a database's writes and settings so far a moment to be saved, or with no name the cluster's
 // own. It returns false if backup is on, and they are not known to be.
 func (b *Backup) AwaitSaved(ctx context.Context, name string) bool {
+	return b.awaitPresent(ctx, name).Enough
+}
+
+// AwaitSettings is AwaitSaved, but in the end the settings will do, since a recovery takes the latest. A bucket that is
+// some seconds behind never has all of a busy database's writes. A slow upload gets longer, since a repeat
+// that changes the settings again would need another.
+func (b *Backup) AwaitSettings(ctx context.Context, name string) bool {
+	for began := time.Now(); ; {
+		now := b.awaitPresent(ctx, name)
+		if now.Enough || now.Documented {
+			return true
+		} else if !now.Saving || now.Stalled || time.Since(began) > env.Patience {
+			return false
+		}
+	}
+}
+
+func (b *Backup) awaitPresent(ctx context.Context, name string) saved {
 	if b.Check() != nil || b.View().Backup.Archive == "" {
-		return true
+		return saved{Enough: true}
 	}
 	r, err := route.Route{Group: b.View().Root.Group, Nodes: b.View().Root.Nodes}, error(nil)
 	if name != "" {
 		r, err = b.o.Groups.Locate(ctx, name)
 	}
-	return err == nil && b.awaitSaved(ctx, r, time.Time{}).Enough
+	if err != nil {
+		return saved{}
+	}
+	return b.awaitSaved(ctx, r, time.Time{})
 }
 
 // History is what can be restored of a name.

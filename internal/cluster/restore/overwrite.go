@@ -133,7 +133,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 			return err
 		}
 		if o.DryRun {
-			done, err = o.foresee(ctx, b, a, at, next.Mark)
+			done, err = o.foresee(ctx, b, a, at, next.Mark, f)
 			return err
 		}
 		f.life, f.bookmark = heirOf(ctx, b, a, h.Database, cmp.Or(at.Time, next.Time), since), next.Bookmark
@@ -160,7 +160,7 @@ func (o order) madeBefore(last receipt) (_ Rewound, made bool, _ error) {
 		}
 	}
 	if len(last.Earlier) == receiptsKept && last.Earlier[receiptsKept-1].Group == o.Group {
-		if oldest, _ := backup.ParseAt(last.Earlier[receiptsKept-1].Undo); oldest.Bookmark.Index > o.Since && o.Since != 0 {
+		if oldest, _ := backup.ParseAt(last.Earlier[receiptsKept-1].Undo); oldest.Bookmark.Index > o.Since {
 			return Rewound{}, true, fmt.Errorf("%w: %q has been restored so often since this request that it is not "+
 				"known whether that was made; it is not made now", outcome.ErrUnknown, o.Name)
 		}
@@ -183,46 +183,6 @@ func (o order) settledBy(last receipt) (Rewound, bool) {
 		done.Unchanged = "it has been restored to that state already; --again takes back the writes since, too"
 	}
 	return done, done.Unchanged != ""
-}
-
-// foresee counts entries, of which a few may be elections, in every life that the name has had since a state.
-func (o order) foresee(ctx context.Context, b *Backup, a *reader, asked backup.At, reached backup.Mark) (Rewound, error) {
-	now, _ := b.savedHere(ctx, want{Group: o.Group})
-	at, _ := backup.ParseAt(reached.Bookmark)
-	kept := at.Bookmark.Index
-	if o.BeforeMigration != "" && !o.Undo {
-		kept = asked.Bookmark.Index + 1
-	}
-	done := Rewound{Restored: Restored{o.Name, reached}}
-	count := func(last uint64) { done.Commits, kept = done.Commits+max(last, kept)-kept, 0 }
-	if at.Bookmark.Group != o.Group {
-		view, err := a.packs.View(ctx, time.Now())
-		if err != nil {
-			return done, unreadable(err)
-		}
-		lives, err := a.Lives(ctx, o.Name, view)
-		if err != nil {
-			return done, unreadable(err)
-		}
-		for _, l := range lives[max(0, backup.IndexOf(lives, at.Bookmark.Group)):] {
-			if l.Group != o.Group {
-				count(lastChange(l, kept))
-			}
-		}
-		kept = 0
-	}
-	count(now.Head.Changed)
-	return done, nil
-}
-
-// lastChange returns the index of an earlier life's. If it may have had more than the archive knows, which a rescue
-// has kept, that is one beyond both those and the state that is asked for.
-func lastChange(l *backup.Life, asked uint64) uint64 {
-	last := cmp.Or(l.Newest().Changed, l.Newest().Index)
-	if l.Ending == backup.Rescued || !l.EndKnown() {
-		return max(last, asked) + 1
-	}
-	return last
 }
 
 // failure explains an error that has left the database as it was.

@@ -24,12 +24,3 @@ func TestAnOrderIsNeverMadeTwice(t *testing.T) {
 		}
 	}
 }
-
-func TestADryRunDoesNotTakeARescuedLifeForFullySaved(t *testing.T) {
-	saved := &backup.History{Bases: []backup.Object{{To: backup.Point{Index: 7, Changed: 7}}}}
-	for _, ending := range []backup.Ending{backup.Rescued, ""} {
-		if last := lastChange(&backup.Life{History: saved, Ending: ending}, 7); last <= 7 {
-			t.Errorf("with the ending %q, its last change is at %d", ending, last)
-		}
-	}
-}

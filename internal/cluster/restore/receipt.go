@@ -13,6 +13,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -116,7 +118,7 @@ func (b *Backup) readReceipt(db sqlite.Source) (r receipt, err error) {
 	return r, err
 }
 
-// writeReceipt also gives the file the keys of the database that it is to replace.
+// writeReceipt also gives the file the keys and the change feed of the database that it is to replace.
 func (b *Backup) writeReceipt(f *scratch, replaced sqlite.Source, r receipt) error {
 	text, err := json.Marshal(r)
 	if err != nil {
@@ -126,7 +128,8 @@ func (b *Backup) writeReceipt(f *scratch, replaced sqlite.Source, r receipt) err
 		return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
 			return errors.Join(
 				file.Query("BEGIN", nil, nil),
-				database.CarryKeys(now, file),
+				keys.Carry(now, file),
+				feed.Carry(now, file, time.Now()),
 				file.Query("CREATE TABLE IF NOT EXISTS "+receiptTable+" (receipt TEXT)", nil, nil),
 				file.Query("REPLACE INTO "+receiptTable+" (rowid, receipt) VALUES (1, ?)",
 					[]sqlite.Value{{Type: sqlite.Text, Bytes: text}}, nil),
@@ -152,7 +155,7 @@ func (f *scratch) spendKeysOf(ctx context.Context, b *Backup, a *reader, db back
 	}
 	return b.inspect(io.NewSectionReader(temp, 0, size), func(last *sqlite.Conn) error {
 		return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
-			return errors.Join(file.Query("BEGIN", nil, nil), database.CarryKeys(last, file), file.Query("COMMIT", nil, nil))
+			return errors.Join(file.Query("BEGIN", nil, nil), keys.Carry(last, file), file.Query("COMMIT", nil, nil))
 		})
 	})
 }
@@ -162,4 +165,12 @@ func (f *scratch) dropReceipt() error {
 	return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
 		return file.Query("DROP TABLE IF EXISTS "+receiptTable, nil, nil)
 	})
+}
+
+// dropFeed is for a fork.
+func (f *scratch) dropFeed() error {
+	if size, err := f.Size(); err != nil || size == 0 {
+		return unreadable(err)
+	}
+	return database.EditImport(f.Temp, feed.Drop)
 }

@@ -14,12 +14,16 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -40,8 +44,10 @@ type Recovery struct {
 	State   string    `json:"state"`
 	From    string    `json:"from"`
 	Started time.Time `json:"started"`
-	Total   int       `json:"total"`
-	Done    int       `json:"done"`
+	// Alive is when the archive last heard from its cluster, if that has beaten.
+	Alive time.Time `json:"alive,omitzero"`
+	Total int       `json:"total"`
+	Done  int       `json:"done"`
 	// Problems concern the whole. Databases is filled in at the end, in order of name.
 	Problems  []string    `json:"problems"`
 	Databases []Recovered `json:"databases"`
@@ -74,8 +80,11 @@ type recovery struct {
 	// keepsTokens is false if it is not known which were revoked.
 	keepsTokens bool
 	sequels     []sequel
-	// outdated says that the cluster has revoked tokens since it left the archive.
-	outdated bool
+	// outdated says that the cluster has left the archive, and noneMissed is [Request.KeepTokens].
+	outdated, noneMissed bool
+	// beat is from before the packs were listed, and lostAt is zero unless the operator has given it.
+	beat   backup.Beat
+	lostAt time.Time
 
 	mu sync.Mutex
 	Recovery
@@ -124,18 +133,15 @@ func (b *Backup) Recovery(ctx context.Context) (last *Recovery, _ error) {
 // Recover begins to make every database that an archive has and whose name is free, with its limit and
 // its tokens, and then installs the migrations. It writes nothing to the archive. While the same recovery
 // is running, it returns that.
-func (b *Backup) Recover(ctx context.Context, from, atText string) (*Recovery, error) {
+func (b *Backup) Recover(ctx context.Context, q Request) (*Recovery, error) {
 	if err := b.Check(); err != nil {
 		return nil, err
 	}
-	at, err := parseAt(atText)
-	if err == nil && at.Bookmark.Group != 0 {
-		err = fmt.Errorf("%w at: a bookmark is one database's; give a time", outcome.ErrInvalid)
-	}
+	at, lostAt, err := q.times()
 	if err != nil {
 		return nil, err
 	}
-	location, err := store.Parse(from)
+	location, err := store.Parse(q.From)
 	if err != nil {
 		return nil, refusal(err)
 	}
@@ -146,6 +152,7 @@ func (b *Backup) Recover(ctx context.Context, from, atText string) (*Recovery, e
 	r := &recovery{Backup: b, from: &reader{a.Catalog(), a.Packs(nil)}, at: at, listed: time.Now(), Recovery: Recovery{
 		State: Running, From: a.Location().String(), Started: time.Now().UTC(), Problems: []string{},
 	}}
+	r.lostAt, r.noneMissed = lostAt, q.KeepTokens
 	previous := b.recovery.Load()
 	switch last, _ := b.Recovery(ctx); {
 	case last == nil:
@@ -180,6 +187,9 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	if err := r.Amend(ctx, r.recordMoment); err != nil {
 		return nil, err
 	}
+	if err := r.doubtUsage(ctx); err != nil {
+		return nil, err
+	}
 	latest := lists
 	if !r.at.Latest() {
 		if latest, err = r.from.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
@@ -191,6 +201,9 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	for _, db := range backup.InForce(lists) {
 		r.pastKnown[db.Name] = !db.PastUnknown && !byLastRelease
 	}
+	if err := r.checkEnding(ctx, latest); err != nil {
+		return nil, unreadable(err)
+	}
 	err = r.installRevocations(ctx, latest)
 	r.later = []json.RawMessage{rootParts(latest)[migrationsPart]}
 	for _, s := range r.sequels {
@@ -199,9 +212,9 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 		}
 	}
 	if r.parts = rootParts(lists); r.parts == nil {
-		r.note("the list of migrations and holds is lost; hold and migrate again")
+		r.note("the list of migrations and holds is lost; hold and migrate again, and repeat any `feed on --all`")
 	} else if err == nil {
-		err = r.o.Migrations.InstallRestrictions(ctx, r.parts[migrationsPart], r.later...)
+		err = cmp.Or(r.o.Migrations.InstallRestrictions(ctx, r.parts[migrationsPart], r.later...), r.installFeed(ctx))
 	}
 	if i := slices.IndexFunc(lists, func(l *backup.List) bool { return l.Parts != nil }); err == nil && i >= 0 && lists[i].Doubted != nil {
 		r.note("the nodes' clocks and the store's times disagree, so the last migrations before that time may be missing, " +
@@ -211,6 +224,35 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 		}
 	}
 	return lists, err
+}
+
+// installFeed takes over the setting of the change feed for all databases, unless this cluster has been given one.
+func (r *recovery) installFeed(ctx context.Context) error {
+	var saved feed.Setting
+	switch part := r.parts[feedPart]; {
+	case part == nil:
+		return nil
+	case json.Unmarshal(part, &saved) != nil || !r.View().Allows(format.Fourth):
+		r.note("the change feed's setting for all databases was not taken over; repeat `feed on --all`")
+		return nil
+	}
+	err := r.Amend(ctx, func(t *topology.Topology) error {
+		if t.Feed.Edition == 0 {
+			t.Feed = saved
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return systemsql.Harmless(r.Spread(ctx, r.upNodes()))
+}
+
+// doubtUsage has reports say that they lack the old cluster's counts, which no archive has.
+func (r *recovery) doubtUsage(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	return r.Directory().DoubtUsage(ctx, directory.DayOf(r.Wall()))
 }
 
 func (r *recovery) moment() topology.Recovered {
@@ -307,6 +349,8 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 		return result, holding.Gap
 	case holding.Gap != nil:
 		result.Problem = fmt.Sprintf("%s: %v", endsEarly, holding.Gap.Cause)
+	case r.endsBeforeBeat(holding.Lives[0]):
+		result.Problem = "the bucket has lost its last saved writes"
 	}
 	settings, err := r.latestSettings(ctx, holding.Lives)
 	if errors.Is(err, backup.ErrDamaged) {

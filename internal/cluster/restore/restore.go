@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/disk/budget"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -122,6 +124,8 @@ type Backup struct {
 	saving  atomic.Pointer[saving] // nil while backup is off
 	sums    sync.Map               // the last shardSum of each shard that the node has led, by group
 	reader  atomic.Pointer[reader]
+	// admitted is the set of archives that this process may change, by URL. See writer.go.
+	admitted sync.Map
 
 	downloads sync.Map // a set of *download
 	tasks     sync.Map // each *task, by the ID of its order
@@ -145,6 +149,9 @@ func New(o Options) *Backup {
 	}
 	b.Subscribe(members.Events{Changed: func(_, _ *members.View) { b.changed.Ring() }})
 	callProbe.Handle(b.Peers, b.probe)
+	callAdmit.Handle(b.Peers, b.admitHere)
+	callAdmitted.Handle(b.Peers, b.admittedHere)
+	callLastSaved.Handle(b.Peers, peer{b}.lastSavedHere)
 	callReport.Handle(b.Peers, b.report)
 	callSaved.Handle(b.Peers, b.savedHere)
 	callForget.Handle(b.Peers, b.forgetHere)
@@ -218,7 +225,7 @@ func (b *Backup) Run(ctx context.Context) {
 func (b *Backup) dropSpools(except string) (err error) {
 	spools, _ := os.ReadDir(filepath.Join(b.o.TempDir, SpoolDir))
 	for _, spool := range spools {
-		if spool.Name() != except {
+		if strings.TrimSuffix(spool.Name(), placeSuffix) != except {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(b.o.TempDir, SpoolDir, spool.Name())))
 		}
 	}
@@ -246,13 +253,22 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 	}
 	on.FS, on.Pacer = b.o.Host.DiskBudget().Meter(on.FS), b.o.Host.DiskBudget()
 	s, from := &saving{archive: archive}, &source{Backup: b, archive: archive, conflict: make(chan error, 1)}
+	w := &writer{Backup: b, saving: s, placeFile: spool + placeSuffix}
 	s.Saver = saver.New(saver.Options{
 		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: from, Log: b.Log,
-		Spool: on, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk,
+		Spool: on, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk, Barred: !w.admitAtOnce(),
+		OldLeaders: func() bool { return !b.View().Allows(format.Fourth) },
 	})
 	b.saving.Store(s)
 	defer b.saving.Store(nil)
 	ctx, stop := context.WithCancel(ctx)
+	var writing sync.WaitGroup
+	defer writing.Wait() // or it could leave a file among the spools
+	writing.Go(func() {
+		if why := w.run(ctx); why != nil {
+			s.DeclareConflict(why)
+		}
+	})
 	go b.recordConflict(ctx, archive, from.conflict)
 	go func() {
 		defer stop()

@@ -49,10 +49,16 @@ type Rewound struct {
 	Undo string `json:"undo,omitempty"`
 	// Unchanged says why there was nothing to do, if there was not.
 	Unchanged string `json:"unchanged,omitempty"`
-	// Commits is at least the number of batches that a dry run would take back, the migration's aside. A batch is all the
-	// transactions that the leader has committed together, and nothing records how many those were.
+	// Loss is set by a dry run that has something to do.
+	*Loss
+	// Commits is the earlier name of Batches, which are the commits of the log.
 	Commits uint64 `json:"commits,omitempty"`
+	// Note says what applications must expect of a database that goes back.
+	Note string `json:"note,omitempty"`
 }
+
+// idsReturn is the Note of a restore.
+const idsReturn = "ids (AUTOINCREMENT and rowids) from after that state will be given out again, to other rows"
 
 func (q Rewind) check() error {
 	if q.At != "" && (q.Undo || q.BeforeMigration != "") {
@@ -73,7 +79,9 @@ func (b *Backup) Restore(ctx context.Context, q Rewind) (done Rewound, err error
 	}
 	switch byState := !q.Undo && q.BeforeMigration == ""; {
 	case errors.Is(err, outcome.ErrNotFound) && byState && !q.DryRun:
-		done.Restored, err = b.undelete(ctx, q.Copy)
+		if done.Restored, err = b.undelete(ctx, q.Copy); strings.TrimSpace(q.At) != "" {
+			done.Note = idsReturn
+		}
 		return done, err
 	case err != nil:
 		return done, err
@@ -90,7 +98,14 @@ func (b *Backup) Restore(ctx context.Context, q Rewind) (done Rewound, err error
 		done.Unchanged = "it does not have " + q.BeforeMigration
 	}
 	if q.At != "" || q.Undo {
-		return b.follow(ctx, r, order{Rewind: q, ID: rand.Text(), Group: r.Group, Token: auth.Caller(ctx)})
+		done, err = b.follow(ctx, r, order{Rewind: q, ID: rand.Text(), Group: r.Group, Token: auth.Caller(ctx)})
+		if err == nil && done.Unchanged == "" {
+			done.Note = idsReturn
+			if q.DryRun {
+				done.Loss = new(done.Foreseen())
+			}
+		}
+		return done, err
 	}
 	return done, b.tellDirectory(ctx, q)
 }
@@ -112,9 +127,9 @@ type order struct {
 	Rewind
 	ID    string
 	Group uint64
-	// Since is an index that the group had reached before the order was first given. Release 0.1.0 sends none.
+	// Since is an index that the group had reached before the order was first given.
 	Since uint64
-	// Token is the caller's, and Clock its [auth.Identity.Clock]. Release 0.1.0 sends and judges none.
+	// Token is the caller's, and Clock its [auth.Identity.Clock].
 	Token auth.Identity
 	Clock int64
 }

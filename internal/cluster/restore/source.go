@@ -20,13 +20,15 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // The parts of the root's list.
-const migrationsPart, revokedPart = "migrations", "revoked"
+const migrationsPart, revokedPart, feedPart = "migrations", "revoked", "feed"
+
+// formerSharerFor lets a node hear that what it has reserved of a replica that has left is saved.
+const formerSharerFor = time.Minute
 
 // source is the node as its saver sees it. The root and the shards are saved like tenants, by their
 // leaders and when they change, but as lists and not as files.
@@ -37,11 +39,12 @@ type source struct {
 
 	mu       sync.Mutex
 	settings map[uint64]multiraft.Settings // of the tenants that it led at the last look
-	sharers  map[string]bool               // the nodes of the groups that it then had
+	sharers  map[string]time.Time          // the nodes with which it has lately shared a group, and when it last did
 }
 
 func (s *source) Replicas() (replicas []saver.Replica) {
-	v, settings, sharers := s.View(), map[uint64]multiraft.Settings{}, map[string]bool{}
+	v, settings, sharers := s.View(), map[uint64]multiraft.Settings{}, map[string]time.Time{}
+	now := time.Now()
 	for _, c := range s.o.Host.Committed() {
 		r := saver.Replica{
 			Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
@@ -50,7 +53,7 @@ func (s *source) Replicas() (replicas []saver.Replica) {
 			Overtaken: c.Overtaken, Applied: c.Applied,
 		}
 		for _, m := range c.Config.Members {
-			sharers[m.Node] = true
+			sharers[m.Node] = now
 		}
 		if c.Config.System() {
 			shard, isShard := shardOf(v.Topology, c.Group)
@@ -64,6 +67,11 @@ func (s *source) Replicas() (replicas []saver.Replica) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for node, at := range s.sharers {
+		if _, still := sharers[node]; !still && now.Sub(at) < formerSharerFor {
+			sharers[node] = at
+		}
+	}
 	s.settings, s.sharers = settings, sharers
 	return replicas
 }
@@ -189,13 +197,12 @@ func (s *source) Document(ctx context.Context, db backup.Database) (any, error) 
 		return s.rootList(ctx)
 	}
 	if shard, ok := shardOf(s.View().Topology, db.Group); ok {
-		notesPasts := s.View().Allows(format.Third)
 		entries, err := s.Directory().Locations(ctx, shard)
 		list := &backup.List{From: shard.From, To: shard.To, Rescues: s.View().Rescues}
 		for _, e := range entries {
 			list.Databases = append(list.Databases, backup.Listed{
 				Database: backup.Database{Name: e.Name, Group: e.Group}, Hash: topology.Hash(e.Name),
-				PastUnknown: e.Schema.PastUnknown() || e.Schema.Migrated == 0 && !notesPasts,
+				PastUnknown: e.Schema.PastUnknown(),
 			})
 		}
 		return list, err
@@ -219,6 +226,9 @@ func (s *source) rootList(ctx context.Context) (*backup.List, error) {
 	}
 	revoked, err := json.Marshal(s.View().SavedRevocations())
 	parts := map[string]json.RawMessage{migrationsPart: migrations, revokedPart: revoked}
+	if setting := s.View().Feed; setting.Edition != 0 { // which needs format.Fourth
+		parts[feedPart], _ = json.Marshal(setting) // it has nothing that can fail
+	}
 	return &backup.List{Parts: parts, Rescues: s.View().Rescues}, err
 }
 

@@ -70,9 +70,6 @@ func emptySpool(ctx context.Context, b *Backup, node string) error {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	_, err := callVacate.Call(ctx, b.Peers, node, rpc.None{})
-	if errors.Is(err, rpc.ErrUnreachable) { // it may run release 0.1.0
-		_, err = callFlush.Call(ctx, b.Peers, node, flush{})
-	}
 	return err
 }
 

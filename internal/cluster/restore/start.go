@@ -18,13 +18,16 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
-	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // DefaultKeep is how long history is to be kept, unless the operator says.
 const DefaultKeep = 30 * 24 * time.Hour
 
-var errOff = fmt.Errorf("%w: backup is off; `flotilla backup start` turns it on", outcome.ErrRefused)
+var (
+	errOff        = fmt.Errorf("%w: backup is off; `flotilla backup start` turns it on", outcome.ErrRefused)
+	errInConflict = fmt.Errorf("%w: another cluster has written to the archive, so this one changes nothing there; "+
+		"`flotilla backup start` begins one of its own", outcome.ErrRefused)
+)
 
 // Start has the cluster save to a bucket, once every node that is up has shown that it can. It goes on
 // with the archive that it has there, unless that can no longer be opened or is in conflict. A keep of
@@ -64,16 +67,24 @@ func (b *Backup) Start(ctx context.Context, url string, keep time.Duration, disc
 	if err = b.probeAll(ctx, next.Archive); err == nil && fresh && !discard {
 		err = checkNothingWaits(ctx, b)
 	}
+	if err == nil && fresh {
+		askAll(ctx, b, callAdmit, next.Archive, env.Patience) // a node that misses it asks the others
+	}
 	if err == nil {
-		err = b.set(ctx, old, next)
+		err = b.replace(ctx, old, next, conflict)
 	}
 	if err == nil && fresh {
-		parted := slices.Clone(b.View().Parted)
-		if conflict {
-			parted = append(parted, archiveName(old.Archive))
-		}
-		for _, name := range slices.Compact(parted) {
+		for _, name := range b.View().Parted {
 			archive.Catalog().MarkParted(ctx, name) // or else it passes for one that was rolled back
+		}
+	}
+	if err == nil {
+		// A store that is only silent may be back by the next revocation.
+		unmarked := b.settleFormer(ctx, b.View().Former, func(f topology.Former, why error) bool {
+			return discard && (f.Archive != old.Archive || errors.Is(why, store.ErrRefused))
+		})
+		if unmarked != nil {
+			b.Log.Warn("no revocation can succeed until a former archive is marked", "error", unmarked)
 		}
 	}
 	if fresh && err != nil && !errors.Is(err, outcome.ErrUnknown) {
@@ -95,6 +106,8 @@ func refusal(err error) error {
 	switch {
 	case errors.Is(err, store.ErrURL):
 		return fmt.Errorf("%w %w", outcome.ErrInvalid, err)
+	case errors.Is(err, store.ErrBusy):
+		return fmt.Errorf("%w: %v; try again", outcome.ErrNotApplied, err)
 	case errors.Is(err, backup.ErrKey), errors.Is(err, outcome.ErrRefused):
 		return fmt.Errorf("%w: %w", outcome.ErrRefused, err)
 	}
@@ -165,7 +178,7 @@ func (b *Backup) probe(ctx context.Context, archive string) (none rpc.None, _ er
 }
 
 // Stop turns backup off. The archive stays as it is, and a later start begins another. It refuses while changes
-// wait for the store, unless it may discard those.
+// wait for the store, unless it may discard those. It then also gives up the earlier archives that cannot be marked.
 func (b *Backup) Stop(ctx context.Context, discard bool) error {
 	if err := b.Check(); err != nil {
 		return err
@@ -179,31 +192,10 @@ func (b *Backup) Stop(ctx context.Context, discard bool) error {
 			return err
 		}
 	}
-	return b.set(ctx, old, topology.Backup{})
-}
-
-func (b *Backup) set(ctx context.Context, old, next topology.Backup) error {
-	err := b.Amend(ctx, func(t *topology.Topology) error {
-		switch t.Backup.Archive {
-		case next.Archive:
-			t.Backup.Keep = next.Keep
-		case old.Archive:
-			if old.Archive != "" && t.Allows(format.Third) {
-				t.Former = append(slices.Clip(t.Former), topology.Former{
-					Archive: old.Archive, Until: time.Now().Add(old.Keep).Unix(), Parted: t.Backup.Conflict != "",
-				})
-			}
-			if t.Backup.Conflict != "" && t.Allows(format.Third) {
-				t.Parted = append(slices.Clip(t.Parted), archiveName(old.Archive))
-			}
-			t.Backup = next
-		default:
-			return fmt.Errorf("%w: another request has just changed the backup", outcome.ErrRefused)
-		}
-		return nil
-	})
-	if err == nil {
-		b.Spread(ctx, b.upNodes()) // a node that misses it shows in the status until it has heard
+	earlier := b.View().Former
+	err := b.replace(ctx, old, topology.Backup{}, b.Status(ctx).State == saver.Conflict)
+	if err == nil && discard {
+		err = b.settleFormer(ctx, earlier, func(topology.Former, error) bool { return true })
 	}
 	return err
 }
@@ -251,11 +243,12 @@ func (b *Backup) tellAll(ctx context.Context, m rpc.Method[rpc.None, rpc.None]) 
 // openToChange refuses an archive that may be another cluster's, such as the one that this is a clone of.
 func (b *Backup) openToChange(ctx context.Context) (*reader, error) {
 	a, err := b.open(ctx)
-	if err == nil && b.Status(ctx).State == saver.Conflict {
-		err = fmt.Errorf("%w: another cluster has written to the archive, so this one changes nothing there; "+
-			"`flotilla backup start` begins one of its own", outcome.ErrRefused)
+	if err != nil {
+		return nil, err
+	} else if b.Status(ctx).State == saver.Conflict {
+		return nil, errInConflict
 	}
-	return a, err
+	return a, b.checkWriter(ctx, a)
 }
 
 // open returns the cluster's own archive.

@@ -59,7 +59,9 @@ type inquiry struct {
 	From    string
 	Version uint64
 	// Groups asks for all that the node leads. Otherwise only the cluster's own are listed.
-	Groups   bool
+	Groups bool
+	// Glance asks for what the node knows already, which costs no request to the store.
+	Glance   bool
 	Requests saver.Requests
 }
 
@@ -87,7 +89,11 @@ func (b *Backup) report(ctx context.Context, q inquiry) (r report, _ error) {
 		return r, fmt.Errorf("%w: it has not begun to save", outcome.ErrNotApplied)
 	}
 	s.Join(q.Requests)
-	r.Requests, r.Report, r.Archive = s.Requests(), s.Report(ctx), s.archive
+	look := s.Report
+	if q.Glance {
+		look = s.Glance
+	}
+	r.Requests, r.Report, r.Archive = s.Requests(), look(ctx), s.archive
 	for group, revision := range r.Revisions {
 		if shard, ok := shardOf(v.Topology, group); ok {
 			sum := b.sum(ctx, shard, revision)
@@ -117,9 +123,9 @@ func (b *Backup) sum(ctx context.Context, shard topology.Shard, revision uint64)
 	return health.Checksum{Count: count, Sum: sum}
 }
 
-func (b *Backup) reports(ctx context.Context, t *topology.Topology, groups bool) map[string]report {
-	q, s := inquiry{From: b.Self.Name, Version: t.Version, Groups: groups}, b.saving.Load()
-	if s != nil {
+func (b *Backup) reports(ctx context.Context, t *topology.Topology, q inquiry) map[string]report {
+	q.From, q.Version = b.Self.Name, t.Version
+	if s := b.saving.Load(); s != nil {
 		q.Requests = s.Requests()
 	}
 	reports, _ := askAll(ctx, b, callReport, q, reportPatience)
@@ -144,8 +150,10 @@ func (b *Backup) unaware(reports map[string]report) (databases int) {
 	return databases
 }
 
-// Status asks every node, and wakes no tenant's database. The node must be a member.
-func (b *Backup) Status(ctx context.Context) Status {
+// Status has every node look at the archive, and wakes no tenant's database. The node must be a member.
+func (b *Backup) Status(ctx context.Context) Status { return b.status(ctx, inquiry{}) }
+
+func (b *Backup) status(ctx context.Context, q inquiry) Status {
 	t := b.View().Topology
 	s := Status{State: saver.Off, Problems: []saver.Problem{}}
 	if t.Backup.Archive == "" {
@@ -161,10 +169,10 @@ func (b *Backup) Status(ctx context.Context) Status {
 		return s
 	}
 
-	reports := b.reports(ctx, t, false)
+	reports := b.reports(ctx, t, q)
 	if !accounts(t, reports) {
 		var unaccounted []string
-		if reports, unaccounted = b.accountForEach(ctx, t); len(unaccounted) > 0 {
+		if reports, unaccounted = b.accountForEach(ctx, t, q); len(unaccounted) > 0 {
 			s.Behind += len(unaccounted)
 			s.Problems = append(s.Problems, saver.Problem{State: saver.Unknown, Message: fmt.Sprintf(
 				"no node answers for %d of the databases, such as %s", len(unaccounted), unaccounted[0])})
@@ -188,8 +196,10 @@ func (b *Backup) Status(ctx context.Context) Status {
 	return s
 }
 
-// Health is Status for the verdict on the cluster.
-func (b *Backup) Health(ctx context.Context) health.Backup { return b.Status(ctx).Health() }
+// Health is for the verdict on the cluster, which monitors and consoles ask for all day. So it goes by the nodes' last looks.
+func (b *Backup) Health(ctx context.Context) health.Backup {
+	return b.status(ctx, inquiry{Glance: true}).Health()
+}
 
 // Health returns its part in the verdict on the cluster.
 func (s Status) Health() health.Backup {
@@ -235,7 +245,8 @@ func accounts(t *topology.Topology, reports map[string]report) bool {
 
 // accountForEach names the databases that nobody saves. Nodes answer at different moments, so one that
 // is handed over or deleted may seem to be among them, and they are looked at again.
-func (b *Backup) accountForEach(ctx context.Context, t *topology.Topology) (map[string]report, []string) {
+func (b *Backup) accountForEach(ctx context.Context, t *topology.Topology, q inquiry) (map[string]report, []string) {
+	q.Groups = true
 	reading, cancel := context.WithTimeout(ctx, reportPatience)
 	defer cancel()
 	lists, unread := make([][]directory.Entry, len(t.Shards)), make([]string, len(t.Shards))
@@ -246,10 +257,10 @@ func (b *Backup) accountForEach(ctx context.Context, t *topology.Topology) (map[
 		}
 	})
 	unread = slices.DeleteFunc(unread, func(name string) bool { return name == "" })
-	reports := b.reports(ctx, t, true)
+	reports := b.reports(ctx, t, q)
 	missing := dropLed(slices.Concat(append(lists, systems(t))...), reports)
 	if len(missing) > 0 && len(unread) == 0 && work.Sleep(ctx, settleTime) {
-		reports = b.reports(ctx, t, true)
+		reports = b.reports(ctx, t, q)
 		missing = b.stillListed(ctx, dropLed(missing, reports))
 	}
 	names := make([]string, len(missing))

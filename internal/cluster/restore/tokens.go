@@ -4,23 +4,20 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup"
-	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
-	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // A recovery keeps a token only if it was still good at the end of all that the bucket knows: through the later groups
-// of its name, and through the archives that have followed. If the cluster has revoked any since it left an archive,
-// it says so there.
+// of its name, and through the archives that have followed. An archive that the cluster has left has a mark
+// which says so (leave.go).
 
 // access is the part of a database's settings that says who may do what. An Epoch of zero stands for a new one.
 type access struct {
@@ -37,11 +34,11 @@ type sequel struct {
 	own bool
 	// parted says that it has left the recovered one in conflict. It may be the clone of a cluster that has been idle since.
 	parted bool
-	// outdated says that it has missed a revocation itself.
+	// outdated says that it has been left too.
 	outdated bool
 }
 
-// findSequels also reports whether the cluster has revoked tokens which none of their lists may tell of.
+// findSequels also reports whether the cluster may have revoked tokens which none of their lists may tell of.
 func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (missed bool, _ error) {
 	later, err := r.from.Later(ctx, r.o.Secret, r.View().Backup.Archive)
 	if err != nil {
@@ -51,7 +48,7 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 	if err != nil {
 		return false, err
 	}
-	if r.outdated, err = r.from.Outdated(ctx, view); err != nil {
+	if r.outdated, err = r.missesRevocations(ctx, r.from.Catalog, view); err != nil {
 		return false, err
 	}
 	last, missed := r.from.Archive, r.outdated
@@ -64,13 +61,13 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 			s.parted, err = s.PartedFrom(ctx, r.from.Archive)
 		}
 		if err == nil {
-			s.outdated, err = s.Outdated(ctx, new(backup.PackView))
+			s.outdated, err = r.missesRevocations(ctx, s.Catalog, new(backup.PackView))
 		}
 		if err != nil {
 			return false, err
 		}
 		began := a.Started.UnixMicro()
-		rehearsal := slices.ContainsFunc(latest, func(l *backup.List) bool { return l.Time > began }) || view.HasAfter(began)
+		rehearsal := slices.ContainsFunc(latest, func(l *backup.List) bool { return l.Time > began }) || r.beat.LastAlive(view) > began
 		if s.own = s.own && !(s.parted && rehearsal); s.own && rootParts(s.lists) != nil {
 			last, missed = a, s.outdated
 		}
@@ -79,6 +76,14 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 		}
 	}
 	return missed, nil
+}
+
+// missesRevocations reports whether an archive has been left, unless the operator says that it has missed none.
+func (r *recovery) missesRevocations(ctx context.Context, a backup.Catalog, view *backup.PackView) (bool, error) {
+	if r.noneMissed {
+		return false, nil
+	}
+	return a.Outdated(ctx, view)
 }
 
 // installRevocations takes the latest, even for an earlier time, so that no token comes back to life.
@@ -91,8 +96,9 @@ func (r *recovery) installRevocations(ctx context.Context, latest []*backup.List
 	if json.Unmarshal(rootParts(latest)[revokedPart], &revoked) != nil {
 		r.note("the list of revoked tokens is lost, so every database needs new tokens; revoke any admin token again")
 	} else if missed {
-		r.note("the cluster has revoked or suspended since it left this archive, so every database needs new tokens; " +
-			"repeat any suspension, and revoke any admin token again")
+		r.note("the cluster has left this archive, and may have revoked or suspended since, so every database needs new tokens; " +
+			"repeat any suspension, hold or withdrawal, and revoke any admin token again; " +
+			"or if nothing was revoked, recover into an empty cluster with --keep-tokens")
 	} else {
 		r.keepsTokens = true
 	}
@@ -103,7 +109,7 @@ func (r *recovery) installRevocations(ctx context.Context, latest []*backup.List
 		}
 	}
 	err = r.Amend(ctx, func(t *topology.Topology) error {
-		t.Revoked = t.Revoked.Union(revoked)
+		t.Revoked = t.Revoked.Union(revoked).Sparing(auth.Caller(ctx))
 		return nil
 	})
 	if err == nil {
@@ -177,42 +183,4 @@ func followLives(l *backup.Life, lives []*backup.Life) (_ *backup.Life, ended bo
 func (s sequel) lacks(name string) bool {
 	i := slices.IndexFunc(s.lists, func(l *backup.List) bool { return l.Covers(backup.Listed{Hash: topology.Hash(name)}) })
 	return i >= 0 && !slices.ContainsFunc(s.lists[i].Databases, func(db backup.Listed) bool { return db.Name == name })
-}
-
-// OutdateFormer tells the archives that the cluster has left that they have missed a revocation. It fails unless all
-// know that by now.
-func (b *Backup) OutdateFormer(ctx context.Context) error {
-	if b.Check() != nil || len(b.View().Former) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, savePatience)
-	defer cancel()
-	return work.Parallel(b.View().Former, nodesAtOnce, func(_ int, former topology.Former) error {
-		if err := b.outdate(ctx, former); err != nil && time.Now().Unix() < former.Until {
-			return fmt.Errorf("the former archive %s cannot be told so, and a recovery from that one would undo it; "+
-				"each revocation tries again, until one succeeds or until %s: %v",
-				former.Archive, time.Unix(former.Until, 0).UTC().Format(time.DateOnly), err)
-		}
-		forgetting, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-		defer cancel()
-		b.Amend(forgetting, func(t *topology.Topology) error { // or else the next revocation does
-			t.Former = slices.DeleteFunc(slices.Clone(t.Former), func(f topology.Former) bool { return f == former })
-			return nil
-		})
-		return nil
-	})
-}
-
-func (b *Backup) outdate(ctx context.Context, former topology.Former) error {
-	at, err := store.Parse(former.Archive)
-	if err != nil {
-		return err
-	}
-	a, err := backup.Open(ctx, at, b.o.Secret)
-	if errors.Is(err, backup.ErrKey) { // it has been deleted, or its tokens have ended with their secret
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return a.Catalog().Outdate(ctx, former.Parted)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -98,20 +99,24 @@ func TestARevocationOutlastsAMistakenConfirmation(t *testing.T) {
 	knownbug.Expect(t, "revocation-that-no-copy-has-is-undone", broken)
 }
 
-func TestARescueKeepsARevocationThatOnlyTheLostKnew(t *testing.T) {
+func TestARescueOfTheRootEndsATokenWhoseRevocationOnlyTheLostKnew(t *testing.T) {
 	t.Parallel()
-	var broken error
 	simulate(t, 1, 3, func(w *world) {
 		w.secure()
 		stale := w.machines[0]
+		issuer := w.running(stale).node.Issuer()
 		w.kill(stale)
 		w.revokeAt(w.machines[1])
 		lost := w.killAllBut([]*machine{stale})
 		w.start(stale)
 		w.eventually("everything is rescued", func() error { return w.rescueAll(lost) })
-		if time.Sleep(5 * time.Second); w.running(stale).takesLeaked() {
-			broken = errors.New("the survivor takes the revoked token")
+		time.Sleep(5 * time.Second)
+		p := w.running(stale)
+		if p.takesLeaked() && p.revoked.JudgeIssuer(auth.Identity{}, issuer) == nil {
+			t.Error("the survivor takes the revoked token")
+		}
+		if p.revoked.JudgeIssuer(auth.Identity{}, p.node.Issuer()) != nil {
+			t.Error("it takes no new token")
 		}
 	})
-	knownbug.Expect(t, "revocation-that-no-copy-has-is-undone", broken)
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
 )
 
 // detainNext keeps the next control call of a method on its way. The function that it returns
@@ -248,5 +251,48 @@ func TestALeaderThatWasDeposedUnawaresDropsItsReplica(t *testing.T) {
 		time.Sleep(time.Second)
 		w.cut(0, away)
 		w.rest()
+	})
+}
+
+// The creation's caller has left, and the name's owner tidies up. A database that appeared after that would belong to
+// nobody, and no rescue by name would think of it.
+func TestNoCreationEndsAfterADeletionHasFoundItsNameFree(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		w.settle()
+		creator, p := w.running(w.machines[0]), w.running(w.machines[1])
+		w.slowSQL.Store(new(func(body []byte) time.Duration {
+			if bytes.Contains(body, []byte("SET state = 2")) {
+				return 4 * time.Second
+			}
+			return 0
+		}))
+		createAndLeave := func() {
+			ctx, leave := context.WithTimeout(creator.ctx, time.Second)
+			defer leave()
+			go creator.node.Create(ctx, acme, nil)
+			<-ctx.Done()
+		}
+		requireFree := func() {
+			time.Sleep(time.Minute)
+			if _, err := p.node.Lookup(p.ctx, acme.Name); !errors.Is(err, route.ErrNotFound) {
+				t.Fatalf("the name leads to a database: %v", err)
+			}
+		}
+		createAndLeave()
+		w.eventually("the name is free", func() error {
+			if err := p.node.Delete(p.ctx, acme); !errors.Is(err, cluster.ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+		requireFree()
+
+		createAndLeave()
+		w.kill(creator.machine) // with its last statement on its way
+		if err := p.node.Delete(p.ctx, acme); !errors.Is(err, cluster.ErrNotFound) {
+			t.Errorf("the reservation of a dead node has a deletion answered with %v", err)
+		}
+		requireFree()
 	})
 }

@@ -54,6 +54,8 @@ type world struct {
 	strangers bool
 	// unfenced says that most of a cell runs on by itself, after a rescue has given it up.
 	unfenced bool
+	// rescuesBehindACut says that they are running even while the rescue gives them up.
+	rescuesBehindACut bool
 	// tenantsRunSQL is for migrations, whose calls to a tenant cannot be opaque.
 	tenantsRunSQL bool
 	// slowSQL, if set, says how long a call takes to reach its database.
@@ -136,10 +138,11 @@ type process struct {
 	broke   func(node string)
 	called  map[*process]bool // those that have sent it messages
 
-	events  multiraft.Events
-	watched []string
-	shares  map[string]bool // nodes with which it has had a group
-	named   map[string]bool // those, and any that its groups have wanted
+	events     multiraft.Events
+	ledgerGone func(group uint64, name string)
+	watched    []string
+	shares     map[string]bool // nodes with which it has had a group
+	named      map[string]bool // those, and any that its groups have wanted
 }
 
 type message struct {

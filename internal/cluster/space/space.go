@@ -39,10 +39,13 @@ func (s *Space) Spool(to io.Writer) io.Writer { return &spool{to: to, space: s} 
 // Spare returns how many of a node's free bytes a temporary file may take.
 func Spare(s *multiraft.Stats, free int64) int64 { return free - s.DiskPromised - s.Reserve }
 
+// mostForLog is the room that replicas leave a log. A larger one only spares checkpoints, and shrinks once the disk is full.
+const mostForLog = 4 << 30
+
 // RoomOf returns how many bytes of replicas a node may be given. Its log has yet to grow to its
 // limit, and its files to the sizes that they have been promised.
 func RoomOf(s *multiraft.Stats, free, total int64) int64 {
-	owed := s.DiskPromised + max(0, s.LogLimit-s.LogDiskBytes)
+	owed := s.DiskPromised + max(0, min(s.LogLimit, mostForLog)-s.LogDiskBytes)
 	return placement.Room(free, total, owed, s.Reserve)
 }
 

@@ -45,3 +45,18 @@ func TestAHandfulOfRefusalsAtALowLoadBringsNoPenalty(t *testing.T) {
 		t.Errorf("it is %v, and refusing is %v", extra, refusing)
 	}
 }
+
+func TestTheFirstNodeToMeetAGeneralOverloadKeepsNoPenalty(t *testing.T) {
+	now := time.Now()
+	h := penalty{at: now}
+	for second, relief := range []bool{true, true, true, false} {
+		if extra, _ := h.read(); second > 0 && extra == 0 {
+			t.Fatal("it has none while its mates have time")
+		}
+		now = now.Add(time.Second)
+		h.update(now, h.refused+500, 1000, relief)
+	}
+	if extra, _ := h.read(); extra != 0 {
+		t.Errorf("it keeps %v", extra)
+	}
+}

@@ -27,7 +27,8 @@ type Report struct {
 	Penalty     float64 // its load counts for this much more
 
 	Replicas, Leaders int
-	Systems           int // replicas of system databases
+	Systems           int     // replicas of system databases
+	SystemLoad        float64 `json:",omitempty"` // their part of Stats.Load
 	Stats             multiraft.Stats
 	Free, Total       int64
 	Census            *Census
@@ -61,9 +62,14 @@ func ShortOfCPU(cell map[string]*Report) (short bool) {
 // noBetterOff reports whether the node's disk is overloaded, or has nothing to spare for a mate's that is
 // or has lately been. Overload has lulls, in which moving leaders would bring it back all the worse.
 // Saturation alone does not count, or a cell whose disks are always slow would never be levelled.
-// Having been behind does not count while the cell is short of CPU.
+// Having been behind does not count while the cell is short of CPU, or once no disk is saturated. The node then
+// accepts leaders only when it has worked off its backlog.
 func (r *Report) noBetterOff(cell map[string]*Report) bool {
-	spent := r.Stats.Saturated || r.Stats.Lagged && !ShortOfCPU(cell)
+	troubled := false
+	for _, node := range cell {
+		troubled = troubled || node.overloaded() || node.Stats.Saturated
+	}
+	spent := r.Stats.Saturated || r.Stats.Lagged && troubled && !ShortOfCPU(cell)
 	for _, mate := range cell {
 		if mate != r && (mate.overloaded() || mate.Stats.Lagged) && spent {
 			return true
@@ -71,6 +77,9 @@ func (r *Report) noBetterOff(cell map[string]*Report) bool {
 	}
 	return r.overloaded()
 }
+
+// Holds reports whether the node has a replica, or is copying one.
+func (r *Report) Holds() bool { return r.Replicas+r.Systems+r.Stats.Recovering > 0 }
 
 // Displaces reports whether any node counts on another disk of this one than it runs on.
 func (r *Report) Displaces(all map[string]*Report) bool {
@@ -160,6 +169,9 @@ func (sv *Survey) report(detail *account.Question) *Report {
 			r.Replicas = max(0, r.Replicas-1)
 			if s.Leading {
 				r.Leaders = max(0, r.Leaders-1)
+			}
+			if v.Allows(format.Fourth) {
+				r.SystemLoad += s.Load
 			}
 		}
 	}

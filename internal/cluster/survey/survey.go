@@ -174,10 +174,12 @@ func CellOf(v *members.View, cell int, reports map[string]*Report) []*placement.
 				n.Disk = placement.DiskFull
 			}
 			n.Provisional, n.Stuck = r.Displaces(reports), r.Stats.DiskFull || r.Stats.DiskHung
-			n.Leaders, n.Load = float64(r.Leaders), r.Stats.Load*(1+r.Penalty)
+			n.Leaders = float64(r.Leaders)
+			n.Load, n.SystemLoad = max(0, r.Stats.Load-r.SystemLoad)*(1+r.Penalty), r.SystemLoad*(1+r.Penalty)
 		}
 		nodes = append(nodes, n)
 	}
+	weighRefusals(nodes, reports)
 	return nodes
 }
 

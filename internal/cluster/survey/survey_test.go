@@ -1,7 +1,7 @@
 package survey
 
 import (
-	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,7 +10,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // sheds reports whether the first of three nodes, which leads all the load, gives the second a part.
@@ -33,6 +32,46 @@ func shedsAt(loads [3]float64, disks [3]multiraft.Stats, refusing ...string) boo
 	balancer := placement.View{Self: cell[0], Cell: cell}
 	busy := []*placement.Group{{Leading: true, Load: 100, Voters: cell[:2]}}
 	return len(balancer.Shed(busy, 1)) > 0
+}
+
+// These are the figures of a cell of six that stayed uneven: each tenant has two calls a second, and each shard 30.
+func TestCallsOnTheDirectoryDoNotKeepTenantsFromANode(t *testing.T) {
+	view, reports := &members.View{Topology: new(topology.Topology)}, map[string]*Report{}
+	shards := []float64{2, 0, 1, 1, 0, 0}
+	for i, leaders := range []int{39, 53, 52, 50, 53, 53} {
+		node := string(rune('a' + i))
+		view.Nodes = append(view.Nodes, topology.Node{Name: node, Cell: 1, State: topology.Active})
+		reports[node] = &Report{
+			Node: node, Census: new(Census), Leaders: leaders, SystemLoad: 30 * shards[i],
+			Stats: multiraft.Stats{Load: 2.1*float64(leaders) + 30*shards[i]},
+		}
+	}
+	cell := CellOf(view, 1, reports)
+	led := func(self int) (*placement.View, []*placement.Group) {
+		var groups []*placement.Group
+		for range int(shards[self]) {
+			groups = append(groups, &placement.Group{System: true, Leading: true, Load: 30, Voters: cell, Want: cell})
+		}
+		for range int(cell[self].Leaders) {
+			groups = append(groups, &placement.Group{Leading: true, Load: 2.1, Voters: cell, Want: cell})
+		}
+		return &placement.View{Self: cell[self], Cell: cell, Rand: rand.New(rand.NewPCG(1, 1))}, groups
+	}
+
+	v, groups := led(0)
+	if v.Overloaded() || !v.SystemsOverloaded() {
+		t.Errorf("the node with two shards must shed tenants: %v; a shard: %v", v.Overloaded(), v.SystemsOverloaded())
+	}
+	for self := range cell {
+		other, groups := led(self)
+		other.Level(groups, 100)
+	}
+	if cell[0].Leaders < 47 {
+		t.Errorf("it has been given leaders up to %v, where the mean is 50", cell[0].Leaders)
+	}
+	if moves := v.ShedSystems(groups, 100); len(moves) != 1 || !moves[0].Group.System || moves[0].To.SystemLoad != 30 {
+		t.Errorf("it does not hand one shard to a node that has none: %v", moves)
+	}
 }
 
 func TestANodeThatRefusesCallsIsGivenNoLeaders(t *testing.T) {
@@ -90,18 +129,14 @@ func TestACellIsLevelledAMinuteAfterItsDisksHaveRecovered(t *testing.T) {
 	for now := time.Duration(0); now < 11*time.Minute; now += time.Second {
 		saturation.Note(now, now < 10*time.Minute)
 	}
-	var err error
 	if disk := (multiraft.Stats{Lagged: saturation.Lingers()}); !sheds([3]multiraft.Stats{disk, disk, disk}) {
-		err = errors.New("the node with all the load keeps it")
+		t.Error("the node with all the load keeps it")
 	}
-	knownbug.Expect(t, "slow-disks-still-bring-elections", err)
 }
 
 // The figures are of a node that had been handed its mates' leaders whenever their disks touched the reserve.
 func TestANodeThatRefusesMostCallsShedsLeadersToIdleMates(t *testing.T) {
-	var err error
 	if !shedsAt([3]float64{550, 1000, 1000}, [3]multiraft.Stats{}, "a") {
-		err = errors.New("it runs the fewest calls, and so keeps its leaders")
+		t.Error("it runs the fewest calls, and so keeps its leaders")
 	}
-	knownbug.Expect(t, "nearly-full-disks-pile-leaders-on-one-node", err)
 }

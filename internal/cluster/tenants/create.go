@@ -43,6 +43,9 @@ type creation struct {
 	// restored is set if the file has been a database of Flotilla's, and has the settings to give it.
 	restored *multiraft.Settings
 	founded  func(ctx context.Context, group uint64) error // may be nil
+	// migrated is the last migration of an empty database that was given all that were due, and stillAll is then set.
+	migrated int64
+	stillAll func(context.Context) bool
 }
 
 // Create makes a database: an empty one, or a copy of the SQLite file. When it returns nil the
@@ -62,7 +65,7 @@ func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader, admit func
 		return "", err
 	}
 	// This mostly waits, so it holds no place in the queue.
-	if t.created != nil {
+	if level := cr.stillAll != nil && cr.stillAll(ctx); !level && t.created != nil {
 		if err := t.created(ctx, db.Name); err != nil {
 			return "", err
 		}
@@ -157,11 +160,13 @@ func (cr *creation) reserve(ctx context.Context, name string) error {
 			cr.entry = e
 			return nil
 		case e.State == directory.Gone || !cr.janitor.Reclaim(ctx, e):
-			return fmt.Errorf("%w: database %q is being created; try again shortly",
-				outcome.ErrNotApplied,
-				name)
+			return beingCreated(name)
 		}
 	}
+}
+
+func beingCreated(name string) error {
+	return fmt.Errorf("%w: database %q is being created; try again shortly", outcome.ErrNotApplied, name)
 }
 
 // receive spools an import to a temporary file and checks it.
@@ -192,14 +197,19 @@ func (cr *creation) receive(file io.Reader) (err error) {
 }
 
 // migrate gives the database its migrations, and for that a file if it has none.
-func (cr *creation) migrate(ctx context.Context) error {
+func (cr *creation) migrate(ctx context.Context) (err error) {
 	open := func() (_ *disk.Temp, err error) {
 		if cr.file == nil {
 			cr.file, err = disk.NewTemp(cr.tempDir)
 		}
 		return cr.file, err
 	}
-	if err := cr.migrations.Prepare(ctx, cr.entry.Name, open, cr.space.Spool(io.Discard), ""); err != nil || cr.file == nil {
+	if room := cr.space.Spool(io.Discard); cr.file == nil {
+		cr.migrated, cr.stillAll, err = cr.migrations.PrepareEmpty(ctx, cr.entry.Name, open, room)
+	} else {
+		err = cr.migrations.Prepare(ctx, cr.entry.Name, open, room, "")
+	}
+	if err != nil || cr.file == nil {
 		return err
 	}
 	if size, err := cr.file.Size(); err != nil || size > 0 {
@@ -275,7 +285,7 @@ func (cr *creation) restart(ctx context.Context) error {
 
 func (cr *creation) publish(ctx context.Context) error {
 	name, r := cr.entry.Name, route.Route{Group: cr.entry.Group, Nodes: remote.SiteNames(cr.sites)}
-	e, err := cr.directory.Publish(ctx, name, r.Group, r.Nodes, cr.entry.NotBefore)
+	e, err := cr.directory.Publish(ctx, name, r.Group, r.Nodes, cr.entry.NotBefore, cr.migrated)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package tenants
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"errors"
@@ -77,7 +78,9 @@ func (t *Tenants) Delete(ctx context.Context, db Ref) error {
 func (t *Tenants) DeleteSaved(ctx context.Context, db Ref, save func(group uint64, leader string) bool) error {
 	name := db.Name
 	r, err := t.resolve(ctx, db)
-	if err != nil {
+	if errors.Is(err, outcome.ErrNotFound) {
+		return cmp.Or(t.checkNoCreation(ctx, db), err)
+	} else if err != nil {
 		return err
 	}
 	tombstone, leader, err := remote.AtLeader(ctx, t.groups, r, callTombstone, r.Group)
@@ -106,6 +109,24 @@ func (t *Tenants) DeleteSaved(ctx context.Context, db Ref, save func(group uint6
 	}
 	t.tellEnd(End{Name: name, Route: r, Deleted: true})
 	return t.finishDeletion(ctx, name, r, tombstone, tombstone != nil && save(r.Group, leader))
+}
+
+// checkNoCreation returns nil if no creation that has begun can still give a name a database. One goes on when its
+// caller has left, who may then delete the name to be sure of it.
+func (t *Tenants) checkNoCreation(ctx context.Context, db Ref) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	e, err := t.directory.Get(ctx, db.Name)
+	if err != nil || db.Check(e.ID()) != nil { // a request for an earlier database means no later one
+		return err
+	}
+	if e.State == directory.Creating && t.janitor.Reclaim(ctx, e) {
+		e, err = t.directory.Get(ctx, db.Name)
+	}
+	if err != nil || e.State == directory.Gone {
+		return err
+	}
+	return beingCreated(db.Name)
 }
 
 // deleteVanished frees a name whose group has no replica in reach. Those may return and serve until

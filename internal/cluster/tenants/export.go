@@ -3,10 +3,12 @@ package tenants
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -52,7 +54,8 @@ func (t *Tenants) exportReplica(ctx context.Context, group uint64) (io.ReadClose
 	}
 	o := database.FileOptions(t.tempDir)
 	o.TempSpace = sqlite.NewTempSpace(sync.OnceValue(t.spareDisk))
-	file, err := sqlite.Export(ctx, snapshot, o, t.exportEdits...)
+	status, _ := t.Host.Status(group)
+	file, err := sqlite.Export(ctx, snapshot, o, append(slices.Clip(t.exportEdits), feed.Export(status.Config.Name))...)
 	if err != nil {
 		release()
 		return nil, 0, err

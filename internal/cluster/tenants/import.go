@@ -51,6 +51,10 @@ type Migrations interface {
 		ran func(context.Context) []string, _ error)
 	// Prepare gives a file the migrations that it lacks, and writes to room what they add to the disk.
 	Prepare(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer, bookmark string) error
+	// PrepareEmpty is Prepare for an empty database. If that then has all that are due, it returns the last of them, and a function
+	// that reports whether they are still all.
+	PrepareEmpty(ctx context.Context, name string, open func() (*disk.Temp, error), room io.Writer) (
+		last int64, stillAll func(context.Context) bool, _ error)
 }
 
 // OnImport sets who judges the files of [Tenants.Import]. Call it before any import.

@@ -60,6 +60,9 @@ func (t *Tenants) TokenEpoch(ctx context.Context, name string) (int64, error) {
 	return cutoff, err
 }
 
+// ErrRevokedSince refuses a revocation whose cutoff an earlier one has passed. That one is then complete.
+var ErrRevokedSince = errors.New("have been revoked since")
+
 // Revoke makes every token issued so far for a database useless. Once it has returned nil, no
 // write with such a token commits any more. If it refuses because another revocation has come
 // between, the same holds for that one, which may have been interrupted.
@@ -97,8 +100,7 @@ func (t *Tenants) Revoke(ctx context.Context, db Ref) error {
 			"commit; revoke them again: %v", outcome.ErrUnknown, name, err)
 	}
 	if db.Cutoff != 0 && e.NotBefore != next {
-		return fmt.Errorf("%w: the tokens of %q have been revoked since its cutoff was %d",
-			outcome.ErrRefused, name, db.Cutoff)
+		return fmt.Errorf("%w: the tokens of %q %w its cutoff was %d", outcome.ErrRefused, name, ErrRevokedSince, db.Cutoff)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type Recovered struct {
 	At string `json:"at,omitempty"`
 }
 
-// A Former is an archive that the cluster has left, and that is to be told of the first revocation which it misses.
+// A Former is an archive that the cluster has left, and has yet to mark as outdated.
 type Former struct {
 	Archive string `json:"archive"`
 	// Until is when its history is past keeping, in Unix seconds. From then on one attempt is enough.

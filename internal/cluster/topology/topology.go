@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/format"
 )
 
@@ -48,16 +49,18 @@ type Topology struct {
 	Disowned []Identity `json:"disowned,omitempty"`
 	// Confirmed has the last confirmation of each node's disk that the version has leapt for.
 	Confirmed map[string]uint64 `json:"confirmed,omitempty"`
-	// Leaps are the last versions to which it has leapt for a possible fork. It is empty before format.Third.
+	// Leaps are the last versions to which it has leapt for a possible fork.
 	Leaps []uint64 `json:"leaps,omitempty"`
 	// Founding is a digest of the --init that the cluster was founded with. Older ones have none.
 	Founding string `json:"founding,omitempty"`
 	// Migrations changes with the released migrations, so that no cell has to poll the root for them.
 	Migrations uint64 `json:"migrations,omitempty"`
 	Backup     Backup `json:"backup,omitzero"`
-	// Parted names the archives that it has left in conflict. It is empty before format.Third.
+	// Feed is the setting of the change feed for all databases. It needs format.Fourth.
+	Feed feed.Setting `json:"feed,omitzero"`
+	// Parted names the archives that it has left in conflict, or before it knew that they were its own.
 	Parted []string `json:"parted,omitempty"`
-	// Former is empty before format.Third.
+	// Former only shrinks, as its archives are marked.
 	Former    []Former  `json:"former,omitempty"`
 	Recovered Recovered `json:"recovered,omitzero"`
 }

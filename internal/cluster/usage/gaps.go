@@ -17,7 +17,7 @@ import (
 )
 
 // OpenDays has an empty file for each day of which some counts may be only in memory. A start that finds one has the
-// directory record that the day is incomplete. Release 0.1.0 empties the folder that it is in.
+// directory record that the day is incomplete.
 const OpenDays = "tmp/counting"
 
 // gaps is a node's part in that.
@@ -104,7 +104,7 @@ type Doubts struct {
 	// Incomplete says that there are IncompleteDays, or that the directory could not be asked for them. In a [Page] it may
 	// also say that the databases of the MissingCells are lacking, or that some were ranked without a size.
 	Incomplete bool `json:"incomplete,omitempty"`
-	// IncompleteDays are those on which a node has lost its last counts, or of which a rescued directory may lack any.
+	// IncompleteDays are those on which a node has lost its last counts, or of which a rescue or a recovery may have lost any.
 	IncompleteDays []string `json:"incomplete_days,omitempty"`
 	// SilentNodes may have counted more, which a later report will have unless they crash.
 	SilentNodes []string `json:"silent_nodes,omitempty"`

@@ -15,6 +15,12 @@ const SCHEMA = `SELECT name, type, sql FROM sqlite_schema
   WHERE sql NOTNULL AND name NOT GLOB 'libsql_flotilla*' AND name NOT GLOB '_flotilla*'
   ORDER BY tbl_name, type != 'table', name LIMIT 1000`;
 
+/** @type {(name: string, sql: string) => Promise<{cols: {name: string}[], rows: any[][]}>} a read that is in nobody's usage */
+export function lookAt(name, sql) {
+  const unbilled = (path, options) => call(path.startsWith("db/") ? `${path}?unbilled` : path, options);
+  return new Stream(name, unbilled, shown).execute(sql, false);
+}
+
 /** @type {Record<string, (name: string) => Promise<HTMLElement[]>>} the rows of each table */
 const TABLES = {
   async "#usage"(name) {
@@ -30,7 +36,7 @@ const TABLES = {
     return [...rows, emptyRow(asOfNow())];
   },
   async "#schema"(name) {
-    const { rows } = await new Stream(name, (path, options) => call(`${path}?unbilled`, options), shown).execute(SCHEMA, false);
+    const { rows } = await lookAt(name, SCHEMA);
     const value = (i) => (row) => row[i].value;
     return tableRows([["Name", value(0)], ["Type", value(1)], ["Definition", value(2), "sql"]], rows, "No tables.");
   },
@@ -47,7 +53,7 @@ function replicaChip({ node, role, applied, damaged }) {
  * ask shows a dialog. If the operator cancels it, the promise never settles.
  * @type {(title: string, question: string, pattern?: string) => Promise<string>}
  */
-function ask(title, question, pattern = ".*") {
+export function ask(title, question, pattern = ".*") {
   $("#question h3").textContent = title;
   $("#question span").textContent = question;
   Object.assign($("#question input"), { value: "", pattern });
@@ -81,7 +87,8 @@ function actionButtons(database) {
     acting.add(ours);
     const [more, { deadline }] = await Promise.all([prepare(), call("v1/deadline")])
       .catch((error) => Promise.reject(new Error(`Not done: ${error.message}`)));
-    const query = `?id=${id}&deadline=${encodeURIComponent(deadline)}${more}`;
+    const condition = path === "/verify" ? "" : `id=${id}&`; // a verification changes nothing
+    const query = `?${condition}deadline=${encodeURIComponent(deadline)}${more}`;
     const reply = await act(`v1/databases/${name}${path}${query}`, { body, method, timeout: 600_000 });
     if (reply.warning) throw new Error(`Warning: ${reply.warning}.`);
     return reply;
@@ -124,7 +131,7 @@ function actionButtons(database) {
     button("restore", "Restore", async () => {
       const typed = await ask("Restore", "The time to go back to, as in 2027-01-31 09:30:00 UTC, or a bookmark.");
       const at = typed.replace(/^(\S+) (\S+) UTC$/i, "$1T$2Z");
-      await confirm("Restore", `This undoes all writes since ${typed}.`);
+      await confirm("Restore", `This undoes all writes since ${typed}. The ids of their rows will be given out again.`);
       const { time, unchanged } = await send("/restore", { at, again: at === ours.unchangedAt });
       ours.unchangedAt = unchanged && at;
       if (unchanged) throw new Error(`Left ${name} as it is: ${unchanged}. To go back once more, restore to the same point again.`);

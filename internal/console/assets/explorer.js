@@ -67,7 +67,7 @@ const blobText = (base64) => `x'${atob(base64).replace(/./gs, (byte) => byte.cha
 
 // valueCell spells a value as `flotilla sql` does.
 /** @type {(value: {type: string, value?: string | number, base64?: string}) => HTMLElement} */
-function valueCell({ type, value, base64 }) {
+export function valueCell({ type, value, base64 }) {
   if (type === "null") return el("td", { className: "quiet" }, "NULL");
   const text = type === "blob" ? blobText(base64) : type === "float" ? realText(value) : value;
   return el("td", { title: text }, text);

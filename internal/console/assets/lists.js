@@ -31,30 +31,30 @@ const LISTS = {
     if (node) {
       const leading = params.has("leading");
       return {
-        title: leading ? `Databases that ${node} leads` : `Databases on ${node}`, columns, note: lately,
+        title: leading ? `Databases that ${node} leads` : `Databases on ${node}`, columns, note: lately, pageSize: PAGE_SIZE,
         path: `v1/databases?node=${encodeURIComponent(node)}`,
         items: (reply) => reply.databases.filter((d) => !leading || d.leader === node),
       };
     }
     const order = params.get("sort") ?? "name";
     return {
-      title: "Databases", columns, order, items: (reply) => reply.databases,
-      path: order === "name" ? "v1/usage?" : `v1/databases?sort=${encodeURIComponent(order)}`,
+      title: "Databases", columns, order, pageSize: PAGE_SIZE, items: (reply) => reply.databases,
+      path: order === "name" ? "v1/usage" : `v1/databases?sort=${encodeURIComponent(order)}`,
       note: order === "name" ? () => "Calls, rows and CPU are those of the last 90 days." : lately,
     };
   },
   troubled: (params) => ({
     title: `Databases that are ${params.get("state")?.replace("_", " ")}`,
     path: `v1/databases?state=${encodeURIComponent(params.get("state"))}`,
-    items: (reply) => reply.databases,
+    pageSize: PAGE_SIZE, items: (reply) => reply.databases,
     columns: [...PLACE_COLUMNS, ["Condition", (d) => d.condition.replaceAll("_", " ")]],
   }),
   moving: () => ({
-    title: "Databases that are moving", path: "v1/usage?", pageSize: 10_000, columns: PLACE_COLUMNS,
+    title: "Databases that are moving", path: "v1/usage", pageSize: 10_000, columns: PLACE_COLUMNS,
     items: (reply) => reply.databases.filter((d) => d.moving),
   }),
   nodes: () => ({
-    title: "Nodes", live: true, path: "v1/status?", items: (reply) => reply.nodes,
+    title: "Nodes", live: true, path: "v1/status", items: (reply) => reply.nodes,
     columns: [
       ["Node", (n) => n.name], ["State", (n) => n.state], ["Cell", (n) => String(n.cell)], ["Zone", (n) => n.zone],
       ["Address", (n) => n.http], ["Version", (n) => n.version ?? ""],
@@ -64,7 +64,7 @@ const LISTS = {
     ],
   }),
   migrations: () => ({
-    title: "Migrations", live: true, path: "v1/migrations?", items: (reply) => reply.migrations,
+    title: "Migrations", live: true, path: "v1/migrations", items: (reply) => reply.migrations,
     columns: [
       ["Migration", (m) => m.name], ["State", (m) => m.state],
       ["Done", (m) => `${count(m.done)} of ${count(m.total)}`, "n"],
@@ -75,7 +75,7 @@ const LISTS = {
     const last = (await call("v1/migrations")).migrations.at(-1); // whose list has those of the earlier ones
     return {
       title: "Databases that refused a migration", items: (reply) => reply.failures,
-      path: last ? `v1/migrations/${encodeURIComponent(last.name)}/failures?` : "v1/migrations?",
+      path: last ? `v1/migrations/${encodeURIComponent(last.name)}/failures` : "v1/migrations",
       columns: [
         ["Database", (f) => databaseLink(f.database)], ["Migration", (f) => f.migration],
         ["Error", (f) => f.message, "prose"],
@@ -83,13 +83,13 @@ const LISTS = {
     };
   },
   backup: () => ({
-    title: "Problems of the backup", path: "v1/backup?", items: (reply) => reply.problems,
+    title: "Problems of the backup", path: "v1/backup", items: (reply) => reply.problems,
     columns: [["State", (p) => p.state], ["Problem", (p) => p.message, "prose"]],
     note: (b) => (b.state === "off" ? "The backup is off."
       : `${bytes(b.bytes)} in ${b.url}, ${count(b.lag)} s of lag, ${plural(b.behind, "database")} behind.`),
   }),
   "set-aside": () => ({
-    title: "Copies that are set aside", path: "v1/set-aside?", items: (reply) => reply.copies,
+    title: "Copies that are set aside", path: "v1/set-aside", items: (reply) => reply.copies,
     columns: [
       ["Database", (c) => databaseLink(c.name)], ["Node", (c) => c.node], ["Id", (c) => c.id],
       ["Size", (c) => bytes(c.size), "n"], ["Reason", (c) => c.reason, "prose"],
@@ -109,8 +109,11 @@ function note(text, tone = "quiet") {
 /** @type {(list: List, shown: any[], after: string, ours: number, gap?: string) => Promise<void>} */
 async function showPage(list, shown, after, ours, gap = "") {
   $("#list-more").hidden = true;
-  const path = `${list.path}&limit=${list.pageSize ?? PAGE_SIZE}&after=${encodeURIComponent(after)}`;
-  const reply = await call(path, { timeout: 60_000 }).catch((error) => error);
+  const [route, query] = list.path.split("?");
+  const params = new URLSearchParams(query);
+  if (list.pageSize) params.set("limit", String(list.pageSize));
+  if (after) params.set("after", after);
+  const reply = await call(`${route}?${params}`, { timeout: 60_000 }).catch((error) => error);
   if (ours !== visit || (list.live && $("#list-table").matches(":active"))) return;
   if (reply instanceof Error) return note(reply.message, "bad");
   const items = [...shown, ...(list.items(reply) ?? [])];

@@ -121,7 +121,7 @@ export class Stream {
       else if (known && !this.inTransaction) this.transaction = "open";
     }
     const error = answer.error ?? answer.response.result.step_errors.find(Boolean);
-    if (["NOT_APPLIED", "OUTCOME_UNKNOWN"].includes(error?.code)) {
+    if (["NOT_APPLIED", "DATABASE_SUSPENDED", "OUTCOME_UNKNOWN"].includes(error?.code)) {
       this.noteFailure(bare, error.code === "OUTCOME_UNKNOWN");
     }
     if (error) throw new Error(error.message);

@@ -4,7 +4,7 @@
 // A node cannot see its volume's limits, and a volume gives no sign until they are passed. Some then
 // stop altogether for a tenth of a second. So the pace starts a little below that of a cloud's
 // default volume. It falls when the disk stalls, and rises above that only while work that is urgent
-// has to wait for it.
+// has to wait for it, or work beside which no client uses the disk, as on a node that is being refilled.
 package budget
 
 import (
@@ -26,6 +26,9 @@ const (
 	faster, slower                = 1.1, 0.7
 	quickStep, slowStep           = 20 * time.Millisecond, time.Second
 	stallTime, holdTime, waryTime = 30 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second
+
+	// With slightPatience or less, it may pass the starting pace by that slower rule.
+	slightPatience = 0.1
 
 	// burst is for how long allowance that was not used is kept.
 	burst = 10 * time.Millisecond
@@ -55,7 +58,11 @@ type Budget struct {
 	// waited is the time that slices have waited for allowance since the pace last rose.
 	waited    time.Duration
 	stalledAt time.Time
-	slices    int
+	// excusedAt is when Excuse was last called.
+	excusedAt time.Time
+	// committedAt is when a commit of the file system's journal was last charged for.
+	committedAt time.Time
+	slices      int
 	// behind is set by SetBehind, and took is the mean time of the latest slices.
 	behind bool
 	took   time.Duration
@@ -72,9 +79,15 @@ func New() *Budget {
 func (b *Budget) SetPatience(patience float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.patience = patience; patience > 0 {
-		b.scale = min(b.scale, 1)
+	b.patience = patience
+	b.scale = min(b.scale, b.ceiling())
+}
+
+func (b *Budget) ceiling() float64 {
+	if b.patience > slightPatience {
+		return 1
 	}
+	return maxScale
 }
 
 // SetBehind says whether the disk has lately been too slow for its load. The pace is then at its lowest,
@@ -84,6 +97,13 @@ func (b *Budget) SetBehind(behind bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.behind = behind
+}
+
+// Excuse says that slices are being kept from the CPU. Those that are slow just now tell nothing of the disk.
+func (b *Budget) Excuse() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.excusedAt = time.Now()
 }
 
 // Scale returns the pace, as a multiple of the one that it started with.
@@ -106,6 +126,17 @@ func (b *Budget) Charge(operations, bytes int64) {
 	spend(&b.bytesSpent, float64(bytes)/bytesPerSecond)
 }
 
+// Debt returns how long work would have to wait for allowance.
+func (b *Budget) Debt() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.debt(time.Now())
+}
+
+func (b *Budget) debt(now time.Time) time.Duration {
+	return max(b.operationsSpent.Sub(now), b.bytesSpent.Sub(now), 0)
+}
+
 // Occupy runs a slice of background work in its turn. A slice is a few operations, and about 256 KiB.
 func (b *Budget) Occupy(slice func() error) error {
 	time.Sleep(b.begin())
@@ -125,20 +156,16 @@ func (b *Budget) begin() time.Duration {
 	}
 	b.slices++
 	now := time.Now()
-	wait := max(b.operationsSpent.Sub(now), b.bytesSpent.Sub(now), 0)
+	wait := b.debt(now)
 	if b.patience == 0 {
 		wait = min(wait, maxDebt)
 	}
 	step := quickStep
-	if now.Sub(b.stalledAt) < waryTime {
+	if probing := b.patience > 0 && b.scale >= 1; probing || now.Sub(b.stalledAt) < waryTime {
 		step = slowStep
 	}
 	if b.waited += wait; b.waited >= step {
-		ceiling := 1.0
-		if b.patience == 0 {
-			ceiling = maxScale
-		}
-		b.scale, b.waited = min(b.scale*faster, ceiling), 0
+		b.scale, b.waited = min(b.scale*faster, b.ceiling()), 0
 	}
 	if b.behind && b.patience == 0 {
 		return min(wait, b.took)
@@ -151,6 +178,9 @@ func (b *Budget) begin() time.Duration {
 func (b *Budget) judge(took time.Duration) (rest time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if time.Since(b.excusedAt) <= took {
+		return 0
+	}
 	b.took += (took - b.took) / 16
 	if now := time.Now(); took >= stallTime && now.Sub(b.stalledAt) >= holdTime {
 		b.scale, b.waited, b.stalledAt = max(b.scale*slower, minScale), 0, now

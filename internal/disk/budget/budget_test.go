@@ -223,3 +223,86 @@ func TestUrgentWorkUsesADiskThatHasRecoveredButForHiccups(t *testing.T) {
 		}
 	})
 }
+
+// logFor syncs as the log does, without its own share, and returns how often a second.
+func logFor(b *Budget, d, syncTakes time.Duration) float64 {
+	syncs := 0
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(max(b.Debt(), 10*time.Microsecond)) {
+		if b.Debt() == 0 {
+			b.Charge(2, 4096)
+			b.NoteLentSync(syncTakes)
+			syncs++
+		}
+	}
+	return float64(syncs) / d.Seconds()
+}
+
+func TestTheLogHasWhatTheBackgroundLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for takes, want := range map[time.Duration]float64{time.Millisecond: operationsPerSecond / 2, 0: operationsPerSecond} {
+			if got := logFor(patient(), 10*time.Second, takes); got < want || got > want*1.01 {
+				t.Errorf("with syncs of %v, it makes %.0f a second on an idle disk", takes, got)
+			}
+		}
+		alone, b := work(patient(), 10*time.Second, always(time.Millisecond)), patient()
+		var wg sync.WaitGroup
+		wg.Go(func() { logFor(b, 10*time.Second, 0) })
+		if beside := work(b, 10*time.Second, always(time.Millisecond)); beside < 0.8*alone {
+			t.Errorf("the background writes %.0f MiB/s beside it, and %.0f alone", beside, alone)
+		}
+		wg.Wait()
+	})
+}
+
+func TestSyncsAreChargedForTheCommitsThatTheyMake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New()
+		b.Charge(operationsPerSecond/50, 0) // so that every charge shows as debt
+		charged := func(took time.Duration) bool {
+			before := b.Debt()
+			b.chargeCommit(time.Now().Add(-took))
+			return b.Debt() > before
+		}
+		if charged(0) || !charged(time.Millisecond) {
+			t.Error("only a sync that has waited has made a commit")
+		}
+		if charged(time.Millisecond) {
+			t.Error("one that ends with it has shared that")
+		}
+		if time.Sleep(2 * time.Millisecond); !charged(time.Millisecond) {
+			t.Error("a later one has not")
+		}
+	})
+}
+
+func TestARefillFindsAFastDiskSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, fast := New(), always(100*time.Microsecond)
+		b.SetPatience(slightPatience)
+		if got := work(b, 2*time.Second, fast); got > 160 {
+			t.Errorf("it began at %.0f MiB/s", got)
+		}
+		work(b, 20*time.Second, fast)
+		if got := work(b, time.Second, fast); got < 800 {
+			t.Errorf("it reached only %.0f MiB/s", got)
+		}
+	})
+}
+
+func TestASliceThatWasKeptFromTheCPUIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := patient()
+		for _, excused := range []bool{true, false} {
+			_ = b.Occupy(func() error {
+				if time.Sleep(stallTime); excused {
+					b.Excuse()
+				}
+				return nil
+			})
+			if slowed := b.Scale() < 1; slowed == excused {
+				t.Errorf("excused is %v, and the pace %v", excused, b.Scale())
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+}

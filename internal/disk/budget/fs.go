@@ -10,8 +10,12 @@ import (
 const (
 	// A sync that has names or sizes to record makes the file system write its journal.
 	journalOperations, journalBytes = 3, 32 << 10
+	// Those operations follow each other, and so take commitTime at the pace of the budget.
+	commitTime = journalOperations * time.Second / operationsPerSecond
 	// A read that takes this long is taken to have missed the page cache.
 	missTime = 200 * time.Microsecond
+	// A sync that takes less has not reached the disk, which therefore has no cache to flush. Most clouds' volumes have none.
+	flushTime = 50 * time.Microsecond
 )
 
 // Meter returns an FS that charges the budget for what is likely to reach the disk.
@@ -31,8 +35,23 @@ func (m meteredFS) Open(path string, mode disk.Mode) (disk.File, error) {
 }
 
 func (m meteredFS) SyncDir(dir string) error {
-	m.budget.Charge(journalOperations, journalBytes)
+	defer m.budget.chargeCommit(time.Now())
 	return m.FS.SyncDir(dir)
+}
+
+// chargeCommit follows a sync that may have made the file system commit its journal. One that ends at once has found
+// all recorded, and those that end together have shared a commit.
+func (b *Budget) chargeCommit(began time.Time) {
+	now := time.Now()
+	b.mu.Lock()
+	own := now.Sub(began) >= missTime && now.Sub(b.committedAt) >= commitTime
+	if own {
+		b.committedAt = now
+	}
+	b.mu.Unlock()
+	if own {
+		b.Charge(journalOperations, journalBytes)
+	}
 }
 
 type meteredFile struct {
@@ -68,7 +87,11 @@ func (f *meteredFile) WriteAt(p []byte, off int64) (int, error) {
 }
 
 func (f *meteredFile) Sync() error {
-	f.chargeSync()
+	if f.direct {
+		f.chargeSync()
+	} else {
+		defer f.budget.chargeCommit(time.Now())
+	}
 	return f.File.Sync()
 }
 
@@ -78,6 +101,13 @@ func (f *meteredFile) Lend(size int) (fd uintptr, ok bool) {
 		f.chargeSync()
 	}
 	return fd, ok
+}
+
+// NoteLentSync takes the time of the sync that a lent descriptor was charged for, and takes that back if it was free.
+func (b *Budget) NoteLentSync(took time.Duration) {
+	if took < flushTime {
+		b.Charge(-1, 0)
+	}
 }
 
 func (f *meteredFile) chargeSync() {

@@ -18,8 +18,6 @@ import (
 	"strings"
 
 	"github.com/mattn/go-sqlite3"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/pattern"
@@ -31,18 +29,21 @@ type Dump struct {
 	text *bufio.Reader
 	// crlf says that its lines end as on Windows. Those inside its strings were then converted too.
 	crlf      bool
-	hasRowIDs bool // an INSERT has named one
 	committed bool // nothing but settings has followed the last COMMIT so far
-	// filledLate is nil until the first trigger, and then has the tables that got rows after it, in upper case. No
-	// tool's dump has those, so their triggers have seen the rowids that they have now.
-	filledLate map[string]bool
+	// These have names in upper case: of the tables for which it has rows, of those for which it has some without
+	// rowids, and of the objects that it drops.
+	filled, withoutRowIDs, dropped map[string]bool
+	// rowIDsAs has, by such a name, the column under which a table's rows seem to bring their rowids.
+	rowIDsAs map[string]string
+
+	// Encoding is that of its statements, after Load.
+	Encoding Encoding
 }
 
 // Recognize returns nil unless r begins like a dump.
 func Recognize(r io.Reader) *Dump {
 	const headSize = 256 << 10
-	// PowerShell's > writes UTF-16.
-	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), headSize)
+	text := bufio.NewReaderSize(Decode(r), headSize)
 	const forTheShell = ".dbconfig defensive off" // with which .recover begins
 	if start, _ := text.Peek(len(forTheShell)); string(start) == forTheShell {
 		text.Discard(len(start))
@@ -52,7 +53,10 @@ func Recognize(r io.Reader) *Dump {
 	if len(first) == 0 || !slices.Contains([]string{"PRAGMA", "BEGIN", "CREATE", "DROP", "INSERT"}, first[0]) {
 		return nil
 	}
-	return &Dump{text: text, crlf: HasCRLF(head)}
+	return &Dump{
+		text: text, crlf: HasCRLF(head), rowIDsAs: map[string]string{},
+		filled: map[string]bool{}, withoutRowIDs: map[string]bool{}, dropped: map[string]bool{},
+	}
 }
 
 // HasCRLF reports whether the lines of a script end as on Windows, by that of its first statement.
@@ -103,6 +107,9 @@ var (
 // EndsInCommit reports, after Load, whether the dump shows that it was not cut between two statements.
 func (d *Dump) EndsInCommit() bool { return d.committed }
 
+// Drops reports, after Load, whether the dump drops an object of that name.
+func (d *Dump) Drops(name string) bool { return d.dropped[sqltext.Upper(name)] }
+
 // Load runs the dump into a new file. After an error, that file is of no use.
 func (d *Dump) Load(ctx context.Context, path string) (err error) {
 	if err := sqlite.Initialize(); err != nil {
@@ -126,6 +133,7 @@ func (d *Dump) Load(ctx context.Context, path string) (err error) {
 	statements.Split(lines.split)
 	for err == nil && statements.Scan() {
 		if err = ctx.Err(); err == nil {
+			d.Encoding.See(statements.Bytes(), lines.current)
 			err = d.run(conn, statements.Text())
 		}
 	}
@@ -148,9 +156,6 @@ var unneeded = regexp.MustCompile(`^no such table: sqlite_(sequence|stat4)$`)
 // ownTable matches the refusal to create a table that SQLite makes when it needs it. .schema lists those.
 var ownTable = regexp.MustCompile(`^object name reserved for internal use: sqlite_(sequence|stat[14])$`)
 
-// namesRowID matches the outline of an INSERT by .dump --preserve-rowids or .recover.
-var namesRowID = regexp.MustCompile(`^INSERT (OR IGNORE )?INTO [^ ]+ \( (ROWID|_ROWID_|OID)\b`)
-
 func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 	if d.crlf {
 		sql = strings.ReplaceAll(sql, "\r\n", "\n")
@@ -163,13 +168,11 @@ func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 	case sqlite.Outline(sql, 1)[0] != "PRAGMA":
 		d.committed = sqlite.VerbOf([]byte(sql)) == sqlite.Commit
 	}
-	outline := sqlite.Outline(sql, 7)
-	start := strings.Join(outline, " ")
-	d.hasRowIDs = d.hasRowIDs || namesRowID.MatchString(start)
-	if d.filledLate == nil && strings.HasPrefix(start, "CREATE TRIGGER ") {
-		d.filledLate = map[string]bool{}
-	} else if d.filledLate != nil && strings.HasPrefix(start, "INSERT INTO ") {
-		d.filledLate[outline[2]] = true
+	switch outline := sqlite.Outline(sql, 10); outline[0] {
+	case "INSERT", "REPLACE":
+		d.noteInsert(sql, outline)
+	case "DROP":
+		d.dropped[outline[len(outline)-2]] = true // ahead of the semicolon
 	}
 	_, err := conn.Exec(sql, nil)
 	if err == nil || ownTable.MatchString(err.Error()) {

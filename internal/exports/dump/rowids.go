@@ -2,143 +2,131 @@ package dump
 
 import (
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
-	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// A dump gives new rowids to a table that has no column for them, and an index that has kept the old ones would find
-// the wrong rows.
+// A dump gives new rowids to a table that has no column for them, and a virtual table that has kept the old ones
+// would find the wrong rows. Nothing in a dump says whose rowids that has. See journal/decisions/dumps.md.
 
-var errRenumbered = errors.New("whose rows the dump may have numbered anew; make it with '.dump --preserve-rowids', " +
-	"or import the SQLite file")
+const keepRowIDs = "make it with '.dump --preserve-rowids', or import the SQLite file"
 
-// CheckRowIDs is for a file that [Dump.Load] has made.
-func (d *Dump) CheckRowIDs(ctx context.Context, path string) error {
-	return d.checkEach(ctx, path, func(r *Replay, o object) error {
-		if err := r.checkContent(ctx, o); err != nil {
-			return err
-		}
-		return d.checkFed(ctx, r, o)
-	})
-}
-
-// CheckTriggers is the part of CheckRowIDs that a replay needs, since that rebuilds an index of another table's content.
-func (d *Dump) CheckTriggers(ctx context.Context, path string) error {
-	return d.checkEach(ctx, path, func(r *Replay, o object) error { return d.checkFed(ctx, r, o) })
-}
-
-// checkEach checks each virtual table, unless the dump has kept the rowids.
-func (d *Dump) checkEach(ctx context.Context, path string, check func(*Replay, object) error) (err error) {
-	if d.hasRowIDs {
-		return nil
+// noteInsert passes over a statement that computes its rows.
+func (d *Dump) noteInsert(statement string, outline []string) {
+	rest := outline[slices.Index(outline, "INTO")+1:]
+	if len(rest) > 2 && rest[1] == "." {
+		rest = rest[2:]
 	}
+	if len(rest) < 3 || d.withoutRowIDs[rest[0]] || Queries(statement) {
+		return
+	}
+	d.filled[rest[0]] = true
+	if rest[1] != "(" || !slices.Contains([]string{"ROWID", "_ROWID_", "OID"}, rest[2]) {
+		d.withoutRowIDs[rest[0]] = true
+	} else {
+		d.rowIDsAs[rest[0]] = rest[2]
+	}
+}
+
+// CheckRowIDs fails if a virtual table of the file that [Dump.Load] has made may have rowids that were not kept. With
+// accepted, it fails only if one is known to have.
+func (d *Dump) CheckRowIDs(ctx context.Context, path string, accepted bool) (err error) {
 	r, err := open(ctx, path)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
+	var virtual []object
 	for _, o := range r.objects {
-		if o.kind == "virtual" && err == nil {
-			err = check(r, o)
+		if o.kind == "virtual" {
+			o.shadows = r.partsOf(ctx, o)
+			virtual = append(virtual, o)
 		}
 	}
-	return err
-}
-
-// renumbers reports whether a name for the rowid of a table or view stands for none of its columns.
-func (r *Replay) renumbers(ctx context.Context, table, rowid string) (renumbered bool, err error) {
-	err = r.db.QueryRowContext(ctx, `SELECT EXISTS (SELECT 1 FROM pragma_table_list(?1) WHERE type = 'table' AND NOT wr)
-		AND (EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk')
-			OR NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE pk))
-		AND NOT EXISTS (SELECT 1 FROM pragma_table_info(?1) WHERE name = ?2 COLLATE NOCASE)
-		OR EXISTS (SELECT 1 FROM sqlite_schema WHERE type = 'view' AND name = ?1 COLLATE NOCASE AND sql LIKE '%rowid%')`,
-		table, rowid).Scan(&renumbered)
-	return renumbered, err
-}
-
-// checkContent is for an index that names the table with its content.
-func (r *Replay) checkContent(ctx context.Context, o object) error {
-	content, _ := schema.ContentOf(o.sql)
-	if content == "" {
+	if len(virtual) == 0 {
 		return nil
 	}
-	renumbered, err := r.renumbers(ctx, content, schema.ContentRowIDOf(o.sql))
-	if o.shadows, _ = shadowsOf(ctx, o); renumbered && o.indexesAnother() { // or it has its application's tokenizer
-		if err := r.checkIndex(ctx, o); err != nil {
-			return fmt.Errorf("%w, %w", err, errRenumbered)
-		}
+	renumbered, err := d.renumbered(ctx, r, virtual)
+	if err != nil || len(renumbered) == 0 {
+		return err
 	}
-	return err
-}
-
-// checkFed is for any other that a trigger gives a table's rowids. If it has just those that the table has now, none has changed.
-func (d *Dump) checkFed(ctx context.Context, r *Replay, o object) error {
-	if content, _ := schema.ContentOf(o.sql); content != "" {
-		return nil
-	}
-	for _, trigger := range r.objects {
-		if trigger.kind != "trigger" || d.filledLate[sqltext.Upper(trigger.table)] {
-			continue
+	for _, o := range virtual {
+		if content, _ := schema.ContentOf(o.sql); content != "" && o.indexesAnother() {
+			err = r.checkContent(ctx, o, content, renumbered)
+		} else if !accepted && d.fills(o) && r.mayHaveRows(ctx, o) {
+			err = fmt.Errorf("it gives the rows of %s new rowids, and the virtual table %s may refer to the old ones; %s. "+
+				"If it does not, add --accept-new-rowids", renumbered[0], o.name, keepRowIDs)
 		}
-		if rowid := rowIDFor(trigger, o); rowid != "" {
-			if renumbered, err := r.renumbers(ctx, trigger.table, rowid); err != nil {
-				return err
-			} else if renumbered && !r.hasRowIDsOf(ctx, o, trigger.table, rowid) {
-				return fmt.Errorf("the index %s has other rowids than %s, %w", o.name, trigger.table, errRenumbered)
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// rowIDFor returns the name by which a trigger reads its row's rowid, if it does so and mentions an index.
-func rowIDFor(trigger, index object) string {
-	tokens := sqlite.Outline(trigger.sql, len(trigger.sql))
-	if !slices.Contains(tokens, sqltext.Upper(index.name)) {
-		return ""
-	}
-	for i := 2; i < len(tokens); i++ {
-		switch tokens[i] {
-		case "ROWID", "_ROWID_", "OID":
-			if of := tokens[i-2] + tokens[i-1]; of == "NEW." || of == "OLD." || selects(tokens, i, trigger.table) {
-				return tokens[i]
-			}
-		case "LAST_INSERT_ROWID":
-			if !slices.Contains(tokens[:i], ";") { // or else it may be another table's
-				return "ROWID"
-			}
+// partsOf is shadowsOf, but goes by names for a table that needs its application's tokenizer.
+func (r *Replay) partsOf(ctx context.Context, o object) []string {
+	parts, err := shadowsOf(ctx, o)
+	for _, other := range r.objects {
+		if err != nil && sqltext.HasPrefixFold(other.name, o.name+"_") {
+			parts = append(parts, other.name)
 		}
 	}
-	return ""
+	return parts
 }
 
-// selects reports whether the token at i is the first column of a SELECT, and one of a table.
-func selects(tokens []string, i int, table string) bool {
-	from := slices.Index(tokens[i:], "FROM")
-	if from < 0 {
-		return false
-	}
-	source := tokens[i+from+1:] // the table, and perhaps AS and its alias
-	if source = source[:min(len(source), 3)]; len(source) == 0 || source[0] != sqltext.Upper(table) {
-		return false
-	}
-	return tokens[i-1] == "SELECT" || i > 2 && tokens[i-3] == "SELECT" && tokens[i-1] == "." && slices.Contains(source, tokens[i-2])
-}
-
-// hasRowIDsOf reports whether an index is known to have those of a table, or none. It reads the index's own tables,
-// which needs no tokenizer.
-func (r *Replay) hasRowIDsOf(ctx context.Context, index object, table, rowid string) (same bool) {
-	for _, part := range []string{"_docsize", "_content", "_rowid"} {
-		if r.Creates(index.name + part) {
-			err := r.db.QueryRowContext(ctx, fmt.Sprintf(`SELECT NOT EXISTS (%s) OR NOT EXISTS (%[1]s EXCEPT %s) AND NOT EXISTS (%[2]s EXCEPT %[1]s)`,
-				"SELECT rowid FROM "+sqltext.Quoted(index.name+part), "SELECT "+rowid+" FROM "+sqltext.Quoted(table))).Scan(&same)
-			return same && err == nil
+// renumbered returns the user's tables that have no column for their rowids, and got rows without them.
+func (d *Dump) renumbered(ctx context.Context, r *Replay, virtual []object) (tables []string, _ error) {
+	var name, columns string // a column that is called oid, say, hides the rowid
+	err := r.each(ctx, `SELECT name, (SELECT upper(group_concat(name)) FROM pragma_table_xinfo(t.name))
+		FROM pragma_table_list t WHERE type IN ('table', 'shadow') AND NOT wr
+		AND (EXISTS (SELECT 1 FROM pragma_index_list(t.name) WHERE origin = 'pk')
+			OR NOT EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk)) ORDER BY name`, []any{&name, &columns}, func() error {
+		internal := sqltext.HasPrefixFold(name, "sqlite_") || sqltext.IsReserved(name) ||
+			slices.ContainsFunc(virtual, func(v object) bool { return v.owns(name) })
+		table := sqltext.Upper(name)
+		if !internal && (d.withoutRowIDs[table] || slices.Contains(strings.Split(columns, ","), d.rowIDsAs[table])) {
+			tables = append(tables, name)
 		}
+		return nil
+	})
+	return tables, err
+}
+
+// fills reports whether the dump has data for a virtual table. What a script computes as it runs has the new rowids.
+func (d *Dump) fills(o object) bool {
+	isFilled := func(table string) bool { return d.filled[sqltext.Upper(table)] }
+	return isFilled(o.name) || slices.ContainsFunc(o.shadows, isFilled)
+}
+
+// mayHaveRows reads the table's own parts if it can, since one without content cannot always be listed.
+func (r *Replay) mayHaveRows(ctx context.Context, o object) bool {
+	table := o.name
+	if o.owns(o.name + "_docsize") {
+		table += "_docsize"
 	}
-	return !r.hasRows(ctx, table)
+	return r.db.QueryRowContext(ctx, "SELECT 1 FROM "+sqltext.Quoted(table)).Scan(new(int)) != sql.ErrNoRows
+}
+
+// checkContent is for an index that names the table or view with its content, and so can be compared with that.
+func (r *Replay) checkContent(ctx context.Context, o object, content string, renumbered []string) error {
+	isContent := func(name string) bool { return sqltext.SameName(name, content) }
+	byRowID := slices.ContainsFunc(renumbered, isContent) &&
+		slices.Contains([]string{"", "ROWID", "_ROWID_", "OID"}, sqltext.Upper(schema.ContentRowIDOf(o.sql)))
+	byView := slices.ContainsFunc(r.objects, func(v object) bool {
+		return v.kind == "view" && isContent(v.name) && strings.Contains(sqltext.Upper(v.sql), "ROWID")
+	})
+	if !byRowID && !byView {
+		return nil
+	}
+	if err := r.checkIndex(ctx, o); err != nil {
+		return fmt.Errorf("%w, whose rows the dump may have numbered anew; %s", err, keepRowIDs)
+	}
+	return nil
 }

@@ -1,81 +1,70 @@
 package dump
 
 import (
-	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
-func TestOnlyAnIndexOverRenumberedRowsIsRefused(t *testing.T) {
+// checkRowIDs returns what a dump gets without the flag that accepts new rowids, and with it.
+func checkRowIDs(t *testing.T, sql string) (plain, accepted error) {
+	path, d := filepath.Join(t.TempDir(), "db"), Recognize(strings.NewReader(sql))
+	if err := d.Load(t.Context(), path); err != nil {
+		t.Fatal(sql, err)
+	}
+	return d.CheckRowIDs(t.Context(), path, false), d.CheckRowIDs(t.Context(), path, true)
+}
+
+func TestAnIndexThatNamesItsContentIsComparedWithThat(t *testing.T) {
+	t.Parallel()
+	const index = "CREATE VIRTUAL TABLE f USING fts4(a, content=t);"
 	for sql, refused := range map[string]bool{
-		"INSERT INTO t(rowid,a) VALUES (2,'rent'), (3,'draft'); CREATE VIRTUAL TABLE f USING fts4(a, content=t);": false,
+		"INSERT INTO t(rowid,a) VALUES (2,'rent'), (3,'draft');" + index:                            false,
+		"INSERT INTO t VALUES ('rent');" + index:                                                    true,
+		"INSERT INTO t VALUES (''), ('rent');" + index + "INSERT INTO f (docid, a) VALUES (1, '');": false,
 		"INSERT INTO t VALUES ('rent'); CREATE VIEW v AS SELECT rowid AS rowid, a FROM t;" +
 			"CREATE VIRTUAL TABLE f USING fts4(a, content=v);": true,
+		"INSERT INTO t VALUES ('rent'); CREATE TABLE u (id INTEGER PRIMARY KEY, a); INSERT INTO u VALUES (2, 'rent'), (3, 'draft');" +
+			"CREATE VIRTUAL TABLE f USING fts4(a, content=u);": false,
 	} {
-		path := filepath.Join(t.TempDir(), "db")
-		d := Recognize(strings.NewReader("CREATE TABLE t (a);" + sql + "INSERT INTO f (docid, a) VALUES (2, 'rent');"))
-		if err := d.Load(t.Context(), path); err != nil {
-			t.Fatal(err)
-		}
-		if err := d.CheckRowIDs(t.Context(), path); (err != nil) != refused {
-			t.Errorf("%s: %v", sql, err)
+		plain, accepted := checkRowIDs(t, "CREATE TABLE t (a);"+sql+"INSERT INTO f (docid, a) VALUES (2, 'rent');")
+		if (plain != nil) != refused || (accepted != nil) != refused {
+			t.Errorf("%s: %v; with the flag, %v", sql, plain, accepted)
 		}
 	}
 }
 
-func TestAnIndexThatATriggerFeedsIsRefusedIfItsRowsMayBeRenumbered(t *testing.T) {
+func TestNewRowIDsBesideAFilledVirtualTableMustBeAccepted(t *testing.T) {
+	t.Parallel()
 	const (
-		keyed, numbered = "CREATE TABLE t (id TEXT PRIMARY KEY, a);", "CREATE TABLE t (id INTEGER PRIMARY KEY, a);"
-		rows            = "INSERT INTO t VALUES (2, 'rent'), (3, 'salary');"
-		trigger         = `CREATE TRIGGER g AFTER INSERT ON t WHEN new.id = 2 BEGIN INSERT INTO "f" (rowid) VALUES (new . rowid); END;`
+		keyed, numbered = `CREATE TABLE "my t" (id TEXT PRIMARY KEY, a);`, `CREATE TABLE "my t" (id INTEGER PRIMARY KEY, a);`
+		rows, keptRows  = `INSERT INTO "my t" VALUES (2, 'rent'), (3, 'salary');`, `INSERT INTO "my t"(rowid,id) VALUES (2, 2);`
+		trigger         = `CREATE TRIGGER g AFTER INSERT ON "my t" BEGIN INSERT INTO f (rowid, a, b) VALUES (new.rowid, 1, 2); END;`
 	)
-	selecting := func(query string) string { return strings.Replace(trigger, "VALUES (new . rowid)", query, 1) }
-	for _, module := range []string{"fts5(a)", "fts5(a, content='')", "fts4(a)", "fts3(a)"} {
-		index := func(rowids string) string {
-			return "CREATE VIRTUAL TABLE f USING " + module + "; INSERT INTO f (a, rowid) SELECT 'x', value FROM json_each('" + rowids + "');"
-		}
+	for _, module := range []string{
+		"fts5(a, b UNINDEXED)", "fts5(a, b, content='')", "fts5(a, b, content='', columnsize=0)", "fts4(a, b)", "fts3(a, b)", "rtree(id, a, b)",
+	} {
+		index := "CREATE VIRTUAL TABLE f USING " + module + ";"
+		filled := index + "INSERT INTO f (rowid, a, b) VALUES (1, 2, 2), (2, 3, 3);"
 		for sql, refused := range map[string]bool{
-			keyed + rows + index("[2,3]") + trigger:                                                           true,
-			keyed + rows + index("[2,3]") + strings.Replace(trigger, "new . rowid", "old.oid", 1):             true,
-			keyed + rows + index("[2,3]") + strings.Replace(trigger, "new . rowid", "last_insert_rowid()", 1): true,
-			keyed + rows + index("[2,3]") + selecting("SELECT rowid FROM t"):                                  true,
-			keyed + rows + index("[2,3]") + selecting("SELECT x.rowid FROM t AS x"):                           true,
-			keyed + rows + index("[2,3]") + selecting("SELECT rowid, a FROM parent"):                          false,
-			keyed + rows + index("[2,3]") + selecting("SELECT p.rowid FROM t JOIN parent p"):                  false,
-			keyed + rows + index("[3]") + trigger:                                                             true,
-			keyed + rows + index("[2]") + trigger:                                                             true,
-			keyed + rows + index("[1,2]") + trigger:                                                           false,
-			keyed + rows + index("[]") + trigger:                                                              false,
-			numbered + rows + index("[2]") + trigger:                                                          false,
-			keyed + rows + index("[2,3]") + strings.Replace(trigger, ". rowid", ".id", 1):                     false,
-			keyed + index("[]") + strings.Replace(trigger, "= 2", "= '2'", 1) + rows:                          false,
+			keyed + rows + filled:           true,
+			keyed + rows + filled + trigger: true,
+			keyed + rows + filled + "CREATE TABLE u (a); INSERT INTO u(rowid,a) VALUES (5, 1);":     true,
+			`CREATE TABLE "my t" (id, a);` + rows + filled:                                          true,
+			`CREATE TABLE o (oid TEXT PRIMARY KEY); INSERT INTO "o" ("oid") VALUES ('b');` + filled: true,
+
+			`CREATE TABLE o (oid); INSERT INTO o(rowid,oid) VALUES (2, 'b');` + filled: false,
+			keyed + keptRows + filled:      false,
+			numbered + rows + filled:       false,
+			keyed + filled:                 false,
+			keyed + rows + index + trigger: false,
+			keyed + index + trigger + rows: false,
+			keyed + rows + index + `INSERT INTO f (rowid, a, b) SELECT rowid, 1, 2 FROM "my t";`: false,
+			strings.Replace(keyed, ";", " WITHOUT ROWID;", 1) + rows + filled:                    false,
 		} {
-			path, d := filepath.Join(t.TempDir(), "db"), Recognize(strings.NewReader(sql))
-			if err := d.Load(t.Context(), path); err != nil {
-				t.Fatal(sql, err)
-			}
-			for _, err := range []error{d.CheckRowIDs(t.Context(), path), d.CheckTriggers(t.Context(), path)} {
-				if (err != nil) != refused {
-					t.Errorf("%s: %v", sql, err)
-				}
+			if plain, accepted := checkRowIDs(t, sql); (plain != nil) != refused || accepted != nil {
+				t.Errorf("%s: %v; with the flag, %v", sql, plain, accepted)
 			}
 		}
 	}
-}
-
-func TestAnIndexThatItsApplicationFedIsRefusedIfItsRowsAreRenumbered(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "db")
-	d := Recognize(strings.NewReader(`CREATE TABLE t (id TEXT PRIMARY KEY, a); INSERT INTO t VALUES ('b', 'rent'), ('c', 'salary');
-		CREATE VIRTUAL TABLE f USING fts5(a, content=''); INSERT INTO f (a, rowid) VALUES ('rent', 2), ('salary', 3);`))
-	if err := d.Load(t.Context(), path); err != nil {
-		t.Fatal(err)
-	}
-	var taken error
-	if d.CheckRowIDs(t.Context(), path) == nil {
-		taken = errors.New("it is taken, though 'rent' now has rowid 1")
-	}
-	knownbug.Expect(t, "dump-renumbers-rows-that-an-application-refers-to", taken)
 }

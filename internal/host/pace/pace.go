@@ -19,12 +19,13 @@ const UrgentFor = 20 * time.Millisecond
 
 const (
 	// Rounds grow from shortest to longest as the CPU's use grows from paceFrom to paceFully. A shorter
-	// wait costs as much to time as it saves.
-	shortest, longest   = 300 * time.Microsecond, 4 * time.Millisecond
-	paceFrom, paceFully = 0.74, 0.92
-	// If that is not enough, they grow by up to overtime until overtimeFully. Each millisecond of it adds
+	// wait costs as much to time as it saves. A write waits for five or six rounds, and for only one burst of turns, so
+	// the scheduler's bursts take over early: see journal/decisions/late-pace.md.
+	shortest, longest   = 300 * time.Microsecond, 2 * time.Millisecond
+	paceFrom, paceFully = 0.82, 0.96
+	// If that is not enough, they grow by up to overtime as it grows from overtimeFrom to overtimeFully. Each millisecond of it adds
 	// some five to a write, so it is not spent for long reads, nor taken from transactions.
-	overtime, overtimeFully = 3 * time.Millisecond, 0.97
+	overtime, overtimeFrom, overtimeFully = 5 * time.Millisecond, 0.97, 0.995
 	// memory is roughly how long a measurement counts. One collection should not slow the pace.
 	memory = 4 * Window
 	// An urgent round waits for one part in urgentShare of the time.
@@ -54,7 +55,7 @@ func (p *Pace) Note(foreground, background float64, elapsed time.Duration) {
 		round = float64(shortest) * math.Pow(float64(longest)/float64(shortest), p.Shortage())
 	}
 	p.round.Store(int64(math.Round(round)))
-	p.overtime.Store(int64(float64(overtime) * ramp(p.foreground, paceFully, overtimeFully)))
+	p.overtime.Store(int64(float64(overtime) * ramp(p.foreground, overtimeFrom, overtimeFully)))
 }
 
 // ramp rises from zero to one between two shares.

@@ -42,8 +42,8 @@ func TestCPUThatShortRoundsSpendCountsAsSpare(t *testing.T) {
 	if got := settled(0.78).Needed(); got > 0.65 {
 		t.Errorf("with short rounds, %.2f of the CPU counts as needed", got)
 	}
-	if got := settled(0.95).Needed(); got != 0.95 {
-		t.Errorf("with the longest, %.2f of 0.95", got)
+	if got := settled(paceFully).Needed(); got != paceFully {
+		t.Errorf("with the longest, %.2f of %.2f", got, paceFully)
 	}
 }
 

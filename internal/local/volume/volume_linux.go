@@ -142,9 +142,20 @@ func (v *Volume) Sync() error {
 // PowerOff fails every operation from now on, those that are queued included.
 func (v *Volume) PowerOff() error { return v.server.Call("volume.Power", false, nil) }
 
-// PowerOn drops all that the kernel remembers of the file system, and mounts it again from the
-// blocks that were written before PowerOff. No process may have a file open there.
+// PowerOn mounts the file system again, from the blocks that were written before PowerOff. No process may have a
+// file open there.
 func (v *Volume) PowerOn() error {
+	if err := v.Forget(); err != nil {
+		return err
+	}
+	v.mounting.Lock()
+	defer v.mounting.Unlock()
+	return errors.Join(v.server.Call("volume.Power", true, nil), v.mount())
+}
+
+// Forget is the first part of PowerOn, and may come before it: it drops all that the kernel remembers of the file system.
+// That takes up to a second, where a real machine's memory is lost with its power.
+func (v *Volume) Forget() error {
 	v.mounting.Lock()
 	defer v.mounting.Unlock()
 	// A child holds copies of our descriptors, countLog's among them, until it executes.
@@ -161,8 +172,7 @@ func (v *Volume) PowerOn() error {
 		return err
 	}
 	defer device.Close()
-	return errors.Join(unix.IoctlSetInt(int(device.Fd()), unix.BLKFLSBUF, 0),
-		v.server.Call("volume.Power", true, nil), os.Mkdir(v.o.Dir, 0o755), v.mount())
+	return errors.Join(unix.IoctlSetInt(int(device.Fd()), unix.BLKFLSBUF, 0), os.Mkdir(v.o.Dir, 0o755))
 }
 
 // Counts returns the volume's totals. The log's are up to a tenth of a second behind. The others

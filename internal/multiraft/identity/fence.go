@@ -61,6 +61,13 @@ func Fenced(refusals []Refusal, lost int) bool {
 	return len(open) == 1 && len(newest.Keepers) > 3
 }
 
+// HeldBackBy reports whether no further promise of the peer's can count without one of some disks. That holds
+// even if an operator confirms it, which shortens no list.
+func (p *Peer) HeldBackBy(some func(Disk) bool) bool {
+	all := p.declared[p.Incarnation()].Keepers
+	return len(slices.DeleteFunc(slices.Clone(all), some)) < width(len(all))
+}
+
 // metaExposure is the record of an exposure.
 const metaExposure = "exposure"
 

@@ -7,12 +7,14 @@
 //   - A vote, a request for votes or an acknowledgement counts only once w keepers have synced the
 //     position of the log behind it (keepers.go).
 //   - A node speaks only when all but w-1 of the keepers that its disk lists have answered, and none
-//     has seen it further on (start.go).
+//     has seen it further on. If one is silent, the others must have been admitted themselves (start.go).
 //   - A new list is a promise too, and takes effect once w of the old list have kept it (list.go).
 //
 // Take any snapshot, and the first promise after it that counted. It was kept by w of the list in that
-// snapshot, and at most w-1 may be silent, so one of them objects. Time decides only when a list
-// changes, and any choice is safe. journal/decisions/keepers.md has the whole argument, and its limits.
+// snapshot, and at most w-1 may be silent, so one of them objects. If that one was restored with it, each
+// waits for the other to be admitted, or for the silent one, whose answer passes on what it has seen (hearsay.go).
+// Time decides only when a list changes, and any choice is safe. journal/decisions/keepers.md has the whole
+// argument, and its limits.
 //
 // peer.go is the exchange of standings that package witness describes, marks.go what follows an
 // operator's word, predecessors.go who speaks for a disk that was replaced, standin.go what that one may
@@ -41,6 +43,8 @@ const (
 	metaHistory  = "history"
 	metaKeepers  = "keepers"
 	metaFormer   = "former"
+	// metaPledge made a start of version 3 wait for the node that had stopped last. Nothing writes it.
+	metaPledge = "pledge"
 	// These two are followed by a peer's name.
 	metaWitness  = "witness/"
 	metaDeclared = "declared/"
@@ -72,6 +76,7 @@ type Self struct {
 	former witness.Record
 	// predecessors is how far the peers have seen the node's other disks get.
 	predecessors witness.Sightings
+	hearsay      hearsay
 
 	start   start
 	keepers keepers
@@ -96,7 +101,7 @@ type Self struct {
 // New returns a Self that has no identity until [Self.Boot]. It calls retire once it is known that the
 // disk must never vote again.
 func New(l *loop.Loop, retire func(why error)) *Self {
-	s := &Self{loop: l, retire: retire, byName: map[string]*Peer{}}
+	s := &Self{loop: l, retire: retire, byName: map[string]*Peer{}, hearsay: hearsay{}}
 	s.keepers.s, s.marks.s = s, s
 	return s
 }
@@ -142,7 +147,7 @@ func (s *Self) Boot(store Store, witnessed []byte) (err error) {
 			p.untold = s.untold(p, p.Incarnation())
 		}
 	}
-	if err := errors.Join(s.loadKeepers(), s.loadExposure()); err != nil {
+	if err := errors.Join(s.loadKeepers(), s.loadExposure(), s.loadHearsay()); err != nil {
 		return fmt.Errorf("reading the node's keepers: %w", err)
 	}
 	s.sealed, s.sealedDeclared, s.start.history = s.history.Standing, s.declared, s.history
@@ -238,12 +243,12 @@ func (s *Self) BeforeSeal(aboutGroups bool) {
 		switch {
 		case !p.unsaved:
 		case aboutGroups || p.waits || !sameBoot:
-			p.save(s.store)
+			s.savePeer(p)
 		case s.logLow:
 		case s.loop.Since(p.unsavedAt) < loop.Tick:
 			s.unsaved = true // the node's next write may take it along
 		default:
-			p.save(s.store)
+			s.savePeer(p)
 		}
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop/looptest"
-	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 // store is a node's disk. A clone is a snapshot.
@@ -23,10 +23,13 @@ type cell struct {
 	t     *testing.T
 	boots uint64
 	nodes map[string]*node
+	// version is what its nodes may send.
+	version format.Version
 }
 
 type node struct {
 	*Self
+	cell  *cell
 	name  string
 	clock *looptest.Loop
 	disk  store
@@ -36,7 +39,7 @@ type node struct {
 
 // newCell returns nodes that are named by the letters, and have each promised something.
 func newCell(t *testing.T, letters string) *cell {
-	c := &cell{t: t, nodes: map[string]*node{}}
+	c := &cell{t: t, nodes: map[string]*node{}, version: format.Fourth}
 	for _, letter := range letters {
 		c.boot(string(letter), store{}, nil)
 	}
@@ -50,7 +53,7 @@ func newCell(t *testing.T, letters string) *cell {
 
 func (c *cell) boot(name string, disk store, witnessed []byte) *node {
 	c.boots++
-	n := &node{name: name, clock: looptest.New(c.boots), disk: disk}
+	n := &node{cell: c, name: name, clock: looptest.New(c.boots), disk: disk}
 	n.Self = New(n.clock.Loop, func(error) { n.Retire() })
 	if err := n.Boot(disk, witnessed); err != nil {
 		c.t.Fatal(err)
@@ -100,7 +103,7 @@ func (n *node) exchange(to *node) {
 	h := n.Header(there, to.Incarnation())
 	if to.Hear(here, &h) && to.Asked(here, &h) {
 		if back := to.Header(here, n.Incarnation()); n.Hear(there, &back) {
-			n.Answered(there, wire.Answer{Boot: h.Boot})
+			n.Answered(there, to.Answer(h.Boot, n.cell.version))
 		}
 	}
 }
@@ -192,6 +195,25 @@ func TestAListShrinksStepByStepAndGrowsAtOnce(t *testing.T) {
 	}
 	c.run(time.Second)
 	c.wantKeepers(a, "bcde")
+}
+
+func TestANodeEnlistsUntilItCanDoWithoutItsFirstKeeper(t *testing.T) {
+	c := newCell(t, "ab")
+	a, first := c.nodes["a"], c.nodes["b"]
+	c.boot("c", store{}, nil)
+	first.stalled = true
+	if c.run(time.Second); !a.Enlisting() {
+		t.Fatal("a has done, though b has not kept its new list")
+	}
+	first.stalled = false
+	if c.run(time.Second); a.Enlisting() {
+		t.Fatal("a still enlists")
+	}
+	first.down = true
+	position := a.promise()
+	if c.run(time.Second); a.Counted() < position {
+		t.Error("a still depends on b")
+	}
 }
 
 func TestAKeeperThatAnswersButKeepsNothingIsNamed(t *testing.T) {

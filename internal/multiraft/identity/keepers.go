@@ -133,6 +133,9 @@ func (ks *keepers) count() {
 func (ks *keepers) hear(p *Peer, h *wire.Header) {
 	kept, echoed, wasAdmitted := p.kept, p.echoed, p.admitted
 	p.admitted = p.admitted || h.Flags&wire.FlagStarting == 0 // a node that stops sets the flag again
+	if p.admitted && !ks.s.doubted(h) && !slices.Contains(p.passed, p.Incarnation()) {
+		p.passed = append(p.passed, p.Incarnation())
+	}
 	if h.Kept > p.overruled.Position {
 		p.kept = max(p.kept, h.Kept)
 	}

@@ -70,6 +70,12 @@ func (p *Peer) Listed() bool { return p.listed }
 // Keepers returns the list that this node declares.
 func (s *Self) Keepers() []Disk { return s.keepers.list.disks() }
 
+// Enlisting reports whether the list in force may still lack a node of the cell that is present.
+func (s *Self) Enlisting() bool {
+	unlisted := func(p *Peer) bool { return p.Mate && p.Presence != Away && !p.listed }
+	return s.keepers.before != nil || slices.ContainsFunc(s.peers, unlisted)
+}
+
 // change puts another list in the open batch. It takes effect once before has kept that.
 func (ks *keepers) change(next, before list) {
 	ks.setLists(next, before, ks.s.sealed.Position+1)
@@ -177,7 +183,9 @@ func (ks *keepers) review() {
 // gets as its list one disk of each node that shares a group, or failing those of each that it has met.
 // One whose keepers were all named as lost gets the former.
 func (s *Self) Loaded(hasReplicas bool) {
-	s.loadPledge()
+	if len(s.store.Meta(metaPledge)) > 0 {
+		s.store.SetMeta(metaPledge, nil) // or an earlier build that is put back would obey it again
+	}
 	if s.keepers.needed = hasReplicas; len(s.keepers.list) > 0 {
 		return
 	}

@@ -66,6 +66,9 @@ type Peer struct {
 
 	// answered are its incarnations that have answered this node's start, or been answered for.
 	answered []uint64
+	// passed are those that have been heard to be admitted, and to have no doubt of this disk. A later restart takes
+	// nothing from their answers.
+	passed []uint64
 	// listed says that it is a keeper, and presentAt when it was last fit to be one.
 	listed    bool
 	presentAt time.Duration
@@ -293,7 +296,7 @@ func (s *Self) note(p *Peer, h *wire.Header) bool {
 		}
 	}
 	needed := func(i uint64) bool { return p.replicas[i] > 0 || slices.Contains(s.keepers.list, keeper{p, i}) }
-	if p.record.Note(h.Sender, needed) || p.redeclared {
+	if p.record.Note(h.Sender, needed) || p.redeclared || s.outdatesHearsay(p) {
 		if !p.unsaved {
 			p.unsavedAt = s.loop.Now()
 		}
@@ -325,7 +328,8 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 	h := wire.Header{
 		Flags: wire.FlagDisowned.If(s.refuses(p, to)) | wire.FlagAsking.If(s.asks(p, to)) |
 			wire.FlagHurry.If(s.loop.Now() < k.hurryUntil) | wire.FlagUnkept.If(s.Unkept()) |
-			wire.FlagStarting.If(!s.Admitted()) | wire.FlagRestored.If(s.Restores.admits(p)),
+			wire.FlagStarting.If(!s.Admitted()) | wire.FlagRestored.If(s.Restores.admits(p)) |
+			wire.FlagDoubted.If(s.doubts(p, to)),
 		Boot: s.boot, Sender: s.history.Standing, Declaration: s.declared, Former: s.former.Current().Incarnation,
 		Remembered: s.remembered(p, to), Nonce: p.nonce, Vouched: p.vouched, Echo: p.echo,
 		Counted: k.counted, Asked: k.asked,

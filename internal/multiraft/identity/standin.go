@@ -27,10 +27,10 @@ func (s *Self) overrule(p *Peer, h *wire.Header) bool {
 	switch {
 	case h.Remembered == p.overruled:
 		return true
-	case st.confirmed || !s.returned(p, h):
+	case st.confirmed && !s.maySpare(len(s.unanswered())), !s.returned(p, h):
 		return false
 	case !s.Admitted():
-		maySilence := !st.strict && !st.unlisted && st.pledge.to != p && (!p.listed || width(len(s.keepers.list)) > 1)
+		maySilence := s.maySpare(1) || !p.listed && !st.strict && !st.unlisted
 		if st.silenced == nil && maySilence {
 			st.silenced = p
 		}

@@ -33,11 +33,12 @@ type start struct {
 	// strict says that no keeper may be silent. So does unlisted, which is said of a log that had no list
 	// when it was opened: any one peer may alone know of its promises.
 	strict, unlisted bool
+	// trusting says that keepers which are starting too are believed beside a silent one.
+	trusting bool
 	// copied says that the directory is a copy, and unvouched that no peer which knew the original has answered.
 	copied, unvouched bool
 	// confirmed is an operator's word that the disk is the node's latest.
 	confirmed bool
-	pledge    pledge
 	// history is the log's when it was opened.
 	history witness.History
 	// silenced is the one peer whose objection counts as silence: see standin.go.
@@ -50,9 +51,10 @@ type start struct {
 //	1. A peer has seen it further on, or says that it is lost    retired     retired
 //	2. It fails a mark                                           retired     retired
 //	3. It is a copy that nobody vouches for                      asking      waiting
-//	4. More keepers are silent than may be, or one is pledged to asking      waiting
-//	5. Some other keeper, or a node that shares a group, is      asking      admitted
-//	6. All have answered                                         admitted    admitted
+//	4. More keepers are silent than may be                       asking      waiting
+//	5. One is silent, and another is not admitted, or doubts it  asking      waiting
+//	6. Some other keeper, or a node that shares a group, is      asking      admitted
+//	7. All have answered                                         admitted    admitted
 //
 // An operator's word turns waiting into admitted, and leaves a mark. The first two rows are in
 // [Self.answer], since they hold for as long as the node runs. In the first, a volume that returns
@@ -71,7 +73,7 @@ func (s *Self) decide() {
 	}
 	st.state, st.admittedAt, s.keepers.enoughAt = admitted, s.loop.Now(), s.loop.Now()
 	s.Restores.KeeperWasSilent = slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.listed && p.unheard() })
-	if s.endPledge(); unchecked {
+	if unchecked {
 		s.loop.Logger.Warn("an operator has confirmed that this node's disk is its latest")
 		s.marks.add()
 	}
@@ -84,22 +86,34 @@ func (s *Self) decide() {
 func (p *Peer) unheard() bool { return (p.listed || len(p.replicas) > 0) && len(p.answered) == 0 }
 
 // silent returns the keepers that have not answered, if they are enough to have kept a promise among
-// themselves. Those that an operator has given up count: what they alone knew was still promised.
-// The node that a pledge waits for comes before them all.
+// themselves, or with one that may have forgotten it. Those that an operator has given up count: what they
+// alone knew was still promised.
 func (s *Self) silent() (silent list) {
-	st, l := &s.start, s.keepers.list
-	if pledgedTo := st.pledge.awaited(); pledgedTo != nil {
-		return pledgedTo
-	}
-	for _, k := range l {
-		if !slices.Contains(k.answered, k.incarnation) && !(st.unlisted && s.givenUp(k)) {
-			silent = append(silent, k)
-		}
-	}
-	if len(silent) < width(len(l)) && !st.strict && !st.unlisted {
+	silent = s.unanswered()
+	if s.maySpare(len(silent)) && (s.start.trusting || !slices.ContainsFunc(s.keepers.list, keeper.unproven)) {
 		return nil
 	}
 	return silent
+}
+
+func (s *Self) unanswered() (silent list) {
+	for _, k := range s.keepers.list {
+		if !slices.Contains(k.answered, k.incarnation) && !(s.start.unlisted && s.givenUp(k)) {
+			silent = append(silent, k)
+		}
+	}
+	return silent
+}
+
+// maySpare reports whether every promise that has counted was also kept by some keeper besides so many.
+func (s *Self) maySpare(keepers int) bool {
+	return keepers < width(len(s.keepers.list)) && !s.start.strict && !s.start.unlisted
+}
+
+// unproven reports whether a keeper has answered this start, and may have forgotten a promise: it has not been
+// heard to pass its own, it was found old and its successor answers for it, or it knows of one by hearsay.
+func (k keeper) unproven() bool {
+	return slices.Contains(k.answered, k.incarnation) && !slices.Contains(k.passed, k.incarnation)
 }
 
 // Tick moves the start on, and then looks after the keepers. With settled, it leaves their list alone.
@@ -126,7 +140,7 @@ func (s *Self) asks(p *Peer, incarnation uint64) bool {
 
 // Asked reports whether a frame that was listened to is from a node that is due a [wire.Answer].
 func (s *Self) Asked(p *Peer, h *wire.Header) bool {
-	if h.Flags&wire.FlagAsking == 0 || s.loop.Now() < p.answerAt || s.start.pledge.bars(p) {
+	if h.Flags&wire.FlagAsking == 0 || s.loop.Now() < p.answerAt {
 		return false
 	}
 	p.answerAt = s.loop.Now() + answerEvery
@@ -140,6 +154,7 @@ func (s *Self) Answered(p *Peer, answer wire.Answer) bool {
 		return false
 	}
 	p.answered = append(p.answered, p.Incarnation(), p.former)
+	s.takeHearsay(answer.Seen)
 	s.start.unvouched = s.start.unvouched && p.vouched.Position == 0
 	s.decide()
 	return true
@@ -147,6 +162,9 @@ func (s *Self) Answered(p *Peer, answer wire.Answer) bool {
 
 // BeStrict lets no keeper be silent at this start.
 func (s *Self) BeStrict() { s.start.strict = true }
+
+// TrustDisks excuses a silent keeper even if the others have not been admitted.
+func (s *Self) TrustDisks() { s.start.trusting = true }
 
 // Distrust reports that the directory is a copy. That makes this start strict, and if the node has no
 // peer to ask, it waits for an operator.

@@ -16,7 +16,15 @@ func (c *cell) fail(letters string) {
 // Three of five fail and c returns. It may be a restored disk that has forgotten its refusal of a and b.
 func TestAPairSaysThatItWaitsUntilAThirdIsAdmitted(t *testing.T) {
 	for name, admit := range map[string]func(*cell){
-		"a fourth returns":       func(c *cell) { c.restart("d") },
+		"a fourth returns, and both trust their disks": func(c *cell) {
+			c.nodes["c"].TrustDisks()
+			c.restart("d").TrustDisks()
+		},
+		"a fourth returns, and is confirmed": func(c *cell) { c.restart("d").Confirm() },
+		"both others return": func(c *cell) {
+			c.restart("d")
+			c.restart("e")
+		},
 		"the third is confirmed": func(c *cell) { c.nodes["c"].Confirm() },
 	} {
 		t.Run(name, func(t *testing.T) {

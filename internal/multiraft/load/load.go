@@ -18,11 +18,9 @@ const (
 	window     = 4 * loop.Tick
 	busyGroups = 16
 
-	// A CPU has time to spare while less than spareBelow percent of it is in use. Beyond that, calls
-	// begin to wait for it, and from shortAbove on it has nothing left to make up for a hitch.
-	spareBelow, shortAbove = 70, 82
-	// These multiply the base rate of background work on such CPUs.
-	sparePace, shortPace = 2.5, 0.6
+	// A CPU has time to spare while it needs less than spareBelow percent. Beyond that it has nothing left to make up
+	// for a hitch.
+	spareBelow = 80
 )
 
 // Cell tells of the other nodes.
@@ -43,6 +41,8 @@ type Meter struct {
 	// calls counts those that this node has run in the current window.
 	calls uint64
 	usage wire.Usage
+	// shortUntil is longestLull after the CPU was last short.
+	shortUntil time.Duration
 }
 
 // NewMeter returns the meter of a quiet node.
@@ -68,7 +68,11 @@ func (m *Meter) NoteWrite(previous time.Duration) {
 func (m *Meter) NoteCalls(calls uint64) { m.calls += calls }
 
 // NoteCPU records what share of the node's CPU was in use lately.
-func (m *Meter) NoteCPU(share float64) { m.usage.CPU = uint64(100 * share) }
+func (m *Meter) NoteCPU(share float64) {
+	if m.usage.CPU = uint64(100 * share); m.Short() {
+		m.shortUntil = m.loop.Now() + longestLull
+	}
+}
 
 // Usage returns what the node tells its peers.
 func (m *Meter) Usage() wire.Usage { return m.usage }
@@ -82,15 +86,15 @@ func (m *Meter) Busy() bool { return m.lastWriters >= busyGroups }
 // CellBusy reports whether this node or a peer serves enough writes to be worth sparing.
 func (m *Meter) CellBusy() bool { return m.Busy() || m.cell.AnyBusy() }
 
-// Earn tops up the pace of some background work. While clients are busy it gets base bytes a
-// second, more from a CPU that has time to spare, and from any enough to end whatever the load.
-// On a quiet cell nothing is paced.
-func (m *Meter) Earn(p *rate.Pace, base float64, on wire.Usage) {
-	aim := 1.0
-	if on.CPU < spareBelow {
-		aim = sparePace
-	} else if on.CPU > shortAbove {
-		aim = shortPace
+// Spare reports whether a node has CPU left for work that no call waits for. That is the one rule by which such work is
+// paced: it gets more while this holds, and less while it does not. What the disk has left is the budget's to say.
+func Spare(on wire.Usage) bool { return on.CPU < spareBelow }
+
+// Earn tops up the pace of some background work by that rule. On a quiet cell nothing is paced.
+func (m *Meter) Earn(p *rate.Pace, b rate.Bounds, on wire.Usage) {
+	if m.CellBusy() {
+		p.Earn(m.loop.Now(), b, Spare(on))
+	} else {
+		p.Forgive(m.loop.Now(), b)
 	}
-	p.Earn(m.loop.Now(), base, aim, m.CellBusy())
 }

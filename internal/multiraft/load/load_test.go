@@ -48,19 +48,19 @@ func TestUsageIsPerSecondEvenIfTheTickIsLate(t *testing.T) {
 }
 
 func TestPaceFollowsTheCPUWhileTheCellIsBusy(t *testing.T) {
-	const base, seconds, plenty = 1000, 20, 100
+	const base, seconds, most, plenty = 1000, 20, 5, 100
 	for _, c := range []struct {
 		busy cell
 		cpu  uint64
 		want float64 // times the base
-	}{{true, 10, sparePace}, {true, spareBelow, 1}, {true, 99, shortPace}, {false, 99, plenty}} {
+	}{{true, 10, most}, {true, spareBelow, 1}, {false, 99, plenty}} {
 		l := looptest.New(1)
 		m := NewMeter(l.Loop, c.busy)
 		var pace rate.Pace
 		spent := 0.0
 		for ; l.Now() < seconds*time.Second; l.Pass(loop.Tick) {
 			for range plenty {
-				if m.Earn(&pace, base, wire.Usage{CPU: c.cpu}); pace.HasCredit() {
+				if m.Earn(&pace, rate.Bounds{Least: base, Most: most * base}, wire.Usage{CPU: c.cpu}); pace.HasCredit() {
 					pace.Pay(base / 20)
 					spent += base / 20
 				}

@@ -120,6 +120,20 @@ func (l *Loop) Sync(p disk.Piece, work func() error, done func(error)) {
 	}
 }
 
+// A Budgeted Env knows what the disk can afford.
+type Budgeted interface {
+	// DiskDebt returns how long the disk's allowance has been spent for, or zero if some is left.
+	DiskDebt() time.Duration
+}
+
+// DiskDebt is [Budgeted.DiskDebt]. A disk of which nothing is known has nothing to spare.
+func (l *Loop) DiskDebt() time.Duration {
+	if budgeted, ok := l.env.(Budgeted); ok {
+		return budgeted.DiskDebt()
+	}
+	return time.Hour
+}
+
 // Drain tells the parts to finish what they owe to the disk, and to start nothing else.
 func (l *Loop) Drain() { l.draining = true }
 

@@ -54,6 +54,7 @@ type node struct {
 	usage            wire.Usage
 	activity         Activity
 	unstable, paused bool
+	faltered         int
 	outgoing         []frame
 	received         []wire.Item
 }

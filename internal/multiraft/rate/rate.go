@@ -48,32 +48,49 @@ func (m *Meter) Add(now time.Duration, events float64) {
 }
 
 const (
-	// A pace rises by its base in paceRise, and falls by as much in paceFall.
+	// A pace doubles in paceRise, and halves in paceFall.
 	paceRise, paceFall = 500 * time.Millisecond, 200 * time.Millisecond
 	// paceBurst is how much unused time a pace can save up.
 	paceBurst = 50 * time.Millisecond
 )
 
+// Bounds are the rates between which a [Pace] stays, in bytes a second.
+type Bounds struct{ Least, Most float64 }
+
+// Fixed returns those of a pace that never changes.
+func Fixed(rate float64) Bounds { return Bounds{rate, rate} }
+
+// AtLeast returns those of one that has no upper bound.
+func AtLeast(rate float64) Bounds { return Bounds{rate, math.Inf(1)} }
+
 // A Pace hands out bytes. Work may start while there is credit, and is paid for once its size is
 // known.
 type Pace struct {
-	// extra is the multiple of the base that is allowed on top of it. It may be negative.
-	extra  float64
+	rate   float64
 	credit int64
 	at     time.Duration
 }
 
-// Earn adds credit for the time since the last call, at a rate that moves from base bytes a second
-// towards aim times that. Unless limited is set, every debt is forgiven.
-func (p *Pace) Earn(now time.Duration, base, aim float64, limited bool) {
+// Earn adds credit for the time since the last call. The rate falls unless there is something to spare, and then
+// rises only while work is in debt. So it is never far above what the work has been seen to take.
+func (p *Pace) Earn(now time.Duration, b Bounds, spare bool) {
 	elapsed := min(now-p.at, time.Second).Seconds()
-	p.extra = min(max(aim-1, p.extra-elapsed/paceFall.Seconds()), p.extra+elapsed/paceRise.Seconds())
-	rate := base * (1 + p.extra)
-	burst := 1 + int64(rate*paceBurst.Seconds())
-	p.credit, p.at = min(p.credit+int64(rate*elapsed), burst), now
-	if !limited {
-		p.extra, p.credit = 0, burst
+	switch {
+	case !spare:
+		p.rate /= math.Exp2(elapsed / paceFall.Seconds())
+	case !p.HasCredit():
+		p.rate *= math.Exp2(min(elapsed, paceBurst.Seconds()) / paceRise.Seconds())
 	}
+	p.rate = max(min(p.rate, b.Most), b.Least)
+	p.credit, p.at = min(p.credit+int64(p.rate*elapsed), p.burst()), now
+}
+
+func (p *Pace) burst() int64 { return 1 + int64(p.rate*paceBurst.Seconds()) }
+
+// Forgive takes the place of Earn while the work need not be paced.
+func (p *Pace) Forgive(now time.Duration, b Bounds) {
+	p.rate, p.at = b.Least, now
+	p.credit = p.burst()
 }
 
 // HasCredit reports whether work may start.

@@ -20,27 +20,34 @@ func TestMeterSettlesAndForgets(t *testing.T) {
 }
 
 func TestPace(t *testing.T) {
-	const base, piece = 1 << 20, 4096
+	const least, piece = 1 << 20, 4096
 	var p Pace
 	var now time.Duration
-	// spend takes all that the pace gives for a minute, and returns the bytes a second.
-	spend := func(aim float64) (bytes float64) {
-		for end := now + time.Minute; now < end; now += time.Millisecond {
-			for p.Earn(now, base, aim, true); p.HasCredit(); bytes += piece {
+	// spend takes what the pace gives for a minute, up to a rate, and returns the bytes a second.
+	spend := func(b Bounds, spare bool, wanted float64) (bytes float64) {
+		for began := now; now < began+time.Minute; now += time.Millisecond {
+			for p.Earn(now, b, spare); p.HasCredit() && bytes < wanted*(now-began).Seconds(); bytes += piece {
 				p.Pay(piece)
 			}
 		}
 		return bytes / 60
 	}
-	if got := spend(2.5); !near(got, 2.5*base) {
+	if got := spend(Bounds{least, 3 * least}, true, 100*least); !near(got, 3*least) {
 		t.Errorf("with CPU to spare: %v", got)
 	}
 	now += time.Hour // which cannot be saved up
-	if got := spend(0.5); !near(got, base/2) {
+	if got := spend(AtLeast(least), false, 100*least); !near(got, least) {
 		t.Errorf("without: %v", got)
 	}
-	p.Pay(100 * base)
-	if p.Earn(now, base, 1, false); !p.HasCredit() {
+	if got := spend(AtLeast(least), true, 20*least); !near(got, 20*least) {
+		t.Errorf("without an upper bound: %v", got)
+	}
+	p.Forgive(now, AtLeast(least))
+	if spend(AtLeast(least), true, least/2); p.rate != least {
+		t.Errorf("it has risen to %v for work that did not need it", p.rate)
+	}
+	p.Pay(100 * least)
+	if p.Forgive(now, Fixed(least)); !p.HasCredit() {
 		t.Error("a pace without limit holds work back")
 	}
 }

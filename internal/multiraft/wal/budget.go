@@ -28,8 +28,8 @@ import (
 const (
 	// minSpan leaves the oldest stream an age that a cloud's default volume reads in three or four seconds. But
 	// a checkpoint writes much the same however many entries it has, so a log that grows faster would spend
-	// the disk on them. The span is then what it grows in spanTime, up to maxSpan. It shrinks by spanDecay a
-	// second, or the files would all come due at once.
+	// the disk on them. The span is then what it grows in spanTime, up to maxSpan or what [Writer.AllowSpan] says.
+	// It shrinks by spanDecay a second, or the files would all come due at once.
 	minSpan, maxSpan, spanDecay = 600 << 20, 1200 << 20, 4 << 20
 	spanTime                    = 80 * time.Second
 	// spanWindow is how long the log's growth is measured for.
@@ -50,7 +50,7 @@ const (
 	// From tightAt on, the oldest files are checkpointed before those that hold most memory.
 	tightAt = 11.0 / 16
 	// From throttleAt on, the node refuses a growing share of its writes, unless they are few. A disk that
-	// is too slow for its load has begun long before: see files/forecast.go.
+	// is too slow for its load has begun long before: see package files/cycle.
 	throttleAt = 13.0 / 16
 	// shortAt: the node refuses writes, and pulls little for recoveries. The rest is for what its
 	// leaders send, since dropping that would only add recoveries to the disks' work.
@@ -58,8 +58,9 @@ const (
 	// A write of more than hugeAbove is spilled rather than waited for.
 	hugeAbove = 1.0 / 8
 	// What no stream needs is kept up to keptForLag while a follower is away or behind, and otherwise
-	// up to keptAlways.
+	// up to keptAlways, and no more than mostKeptAlways bytes.
 	keptAlways, keptForLag = 1.0 / 8, 7.0 / 8
+	mostKeptAlways         = 512 << 20
 )
 
 // Urgency is the last of the marks that a stream's age has passed.
@@ -108,15 +109,20 @@ func (b *budget) age(mark float64) int64 {
 // span is how far that is beyond minSpan, and how far it should be.
 type span struct {
 	extra, wanted int64
+	allowed       int64 // in all, if that is more than maxSpan
 	// The log had grown by logged when the window began.
 	logged       int64
 	windowAt, at time.Duration
 }
 
+// AllowSpan is for a node with memory for the deltas of a longer one. Its log may grow many times as fast as a small
+// node's, and it would checkpoint every file every few seconds.
+func (w *Writer) AllowSpan(bytes int64) { w.budget.span.allowed = bytes }
+
 func (s *span) note(now time.Duration, logged int64) {
 	if elapsed := now - s.windowAt; elapsed >= spanWindow {
 		grows := int64(float64(logged-s.logged) * float64(spanTime) / float64(elapsed))
-		s.wanted, s.logged, s.windowAt = min(max(grows, minSpan), maxSpan)-minSpan, logged, now
+		s.wanted, s.logged, s.windowAt = min(max(grows, minSpan), max(maxSpan, s.allowed))-minSpan, logged, now
 	}
 	s.extra, s.at = max(s.wanted, s.extra-int64(spanDecay*(now-s.at).Seconds())), now
 }
@@ -225,16 +231,24 @@ func (w *Writer) Exhausts(added []*pb.Entry) bool {
 }
 
 // RoomForSystem reports whether the cluster's own databases may be written, through which space is freed.
-// They get one file beyond a full log, and all but the last quarter of what is kept for starts.
+// They get one file beyond a full log, and all but the last quarter of what is kept for starts. While the log is held
+// for a backup they get only half, since it lets go in that quarter.
 func (w *Writer) RoomForSystem() bool {
+	kept := w.keptForStarts() / 4
+	if w.log.Held() {
+		kept *= 2
+	}
 	return w.log.Buffered() <= maxUnsynced && !w.log.Full(-int(w.log.SegmentSize())) &&
-		(!w.cannotGrow() || w.log.Left() > w.keptForStarts()/4)
+		(!w.cannotGrow() || w.log.Left() > kept)
 }
 
 // RoomForBulk returns how far the log may grow before writes are throttled.
 func (w *Writer) RoomForBulk() int64 { return w.budget.share(throttleAt) - w.budget.owed }
 
-func (w *Writer) short() bool { return w.log.Full(0) || w.owedShare() > shortAt }
+// lacksRoom reports whether the log cannot take so many more bytes before some are freed.
+func (w *Writer) lacksRoom(bytes int) bool { return w.log.Full(bytes) || w.log.Cramped(bytes) }
+
+func (w *Writer) short() bool { return w.lacksRoom(0) || w.owedShare() > shortAt }
 
 // Overloaded reports whether a leader must refuse new writes.
 func (w *Writer) Overloaded() bool { return w.log.Buffered() > maxUnsynced || w.short() }
@@ -253,7 +267,7 @@ func (w *Writer) RoomBehind(age int64) int64 { return max(w.budget.share(shortAt
 // Congested reports whether a follower must drop new entries. With finishing, they would end a unit
 // behind which no more can be freed, and so are let into a full log.
 func (w *Writer) Congested(finishing bool) bool {
-	return w.log.Buffered() > maxUnsynced || w.log.Full(w.budget.incoming) && !finishing
+	return w.log.Buffered() > maxUnsynced || w.lacksRoom(w.budget.incoming) && !finishing
 }
 
 // Expect counts entries that Raft has been handed, and will pass on later in this round.
@@ -268,7 +282,7 @@ func (w *Writer) WatchRoom(canFree func() bool) {
 		w.health.NoteRoom(w.loop.Now())
 	}
 	switch {
-	case !w.log.Full(0):
+	case !w.lacksRoom(0):
 	case canFree():
 		w.Jam()
 	default:
@@ -305,7 +319,7 @@ func (w *Writer) toKeep() int64 {
 		return most
 	}
 	given := float64(b.capacity) * min(float64(since)/float64(shrinkTime), 1)
-	return max(b.share(keptAlways), b.kept-int64(given))
+	return max(min(b.share(keptAlways), mostKeptAlways), b.kept-int64(given))
 }
 
 // reclaim lets the log free and prepare segments.
@@ -313,7 +327,8 @@ func (w *Writer) reclaim() {
 	if w.reclaiming || w.loop.Draining() {
 		return
 	}
-	w.log.Hold(w.toHold())
+	w.log.Hold(w.toHold(), w.Starved())
+	w.log.KeepFewSpares(w.space.NearlyExhausted())
 	chore := w.log.Maintain(w.toKeep())
 	w.watchHold()
 	if w.budget.capacity = w.log.Capacity(); chore == nil {

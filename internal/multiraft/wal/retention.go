@@ -11,14 +11,16 @@ const (
 	// From pressAt of its capacity, a log that is held asks the consumer to take what it needs. It does so at any
 	// size once it has grown by an eighth of that within burstTime.
 	pressAt, burstTime = 3.0 / 4, time.Second
-	// releasePatience is how long one that is nearly full waits for that. Writes may be refused meanwhile.
-	releasePatience = 10 * time.Second
+	// One that is nearly full waits releasePatience for a consumer that gives no sign of life, and longestHold for any.
+	// Writes may be refused meanwhile.
+	releasePatience, longestHold = 10 * time.Second, time.Minute
 )
 
 // consumer is what the log knows of the consumer of committed changes.
 type consumer struct {
 	retention commit.Retention
 	press     func()
+	heardAt   time.Duration // when it last said what to retain
 	// overdue says that the log has been held while nearly full, since overdueAt.
 	overdue   bool
 	overdueAt time.Duration
@@ -32,27 +34,31 @@ type consumer struct {
 // for the consumer. It may be nil.
 func (w *Writer) OnPress(press func()) { w.budget.press = press }
 
-// Retain says what the log does for the consumer of committed changes.
+// Retain says what the log does for the consumer of committed changes. To repeat that is a sign of life.
 func (w *Writer) Retain(r commit.Retention) {
-	w.budget.retention = r
+	w.budget.retention, w.budget.heardAt = r, w.loop.Now()
 	w.log.SetConsumer(r != commit.NoConsumer)
-	w.log.Hold(w.toHold())
+	w.log.Hold(w.toHold(), w.Starved())
 }
 
 // toHold returns how large the log may grow for that consumer's sake. One that does not answer gets as much as
-// a follower that is away.
+// a follower that is away. A log that can make no other file lets go just before it could no longer record that.
+// No write brings it there: see [Writer.RoomForSystem].
 func (w *Writer) toHold() int64 {
 	switch {
-	case w.budget.retention != commit.UntilReleased || w.space.Full():
+	case w.budget.retention != commit.UntilReleased || w.cannotGrow() && w.log.Left() < w.keptForStarts()/4:
 		return 0
-	case w.waitedInVain():
-		return w.budget.share(keptForLag)
+	case !w.waitedInVain():
+		return math.MaxInt64
+	case w.Starved():
+		return 0
 	}
-	return math.MaxInt64
+	return w.budget.share(keptForLag)
 }
 
 func (w *Writer) waitedInVain() bool {
-	return w.budget.overdue && w.loop.Since(w.budget.overdueAt) > releasePatience
+	b := &w.budget
+	return b.overdue && (w.loop.Since(max(b.overdueAt, b.heardAt)) > releasePatience || w.loop.Since(b.overdueAt) > longestHold)
 }
 
 // watchHold follows each attempt to free the log.
@@ -61,10 +67,11 @@ func (w *Writer) watchHold() {
 	if lately := w.loop.Since(b.loggedAt) < burstTime; !lately || w.totals.Bytes-b.logged > b.share(1.0/8) {
 		b.logged, b.loggedAt, b.burst = w.totals.Bytes, w.loop.Now(), lately
 	}
-	if (b.burst || w.log.Size() > b.share(pressAt)) && w.log.Held() && b.press != nil {
+	needsRoom := b.burst || w.log.Size() > b.share(pressAt) || w.Starved()
+	if needsRoom && w.log.Held() && b.press != nil {
 		b.press()
 	}
-	if overdue := w.log.Held() && w.log.Size() > b.share(keptForLag); overdue && !b.overdue {
+	if overdue := w.log.Held() && w.log.Size() > b.share(keptForLag) || w.log.Cramped(0); overdue && !b.overdue {
 		b.overdue, b.overdueAt = true, w.loop.Now()
 	} else if !overdue && !w.waitedInVain() {
 		b.overdue = false
@@ -73,7 +80,7 @@ func (w *Writer) watchHold() {
 
 // Release is [raftlog.Log.Release]. It shows that the consumer is worth waiting for again.
 func (w *Writer) Release(group, index uint64) {
-	if w.log.Release(group, index); w.log.Size() <= w.budget.share(pressAt) {
+	if w.log.Release(group, index); w.log.Size() <= w.budget.share(pressAt) && !w.log.Cramped(0) {
 		w.budget.overdue = false
 	}
 }

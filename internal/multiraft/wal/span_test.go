@@ -25,3 +25,18 @@ func TestSpanFollowsTheLogsGrowthUpAtOnceAndDownSlowly(t *testing.T) {
 		}
 	}
 }
+
+func TestALongerSpanNeedsBothTheMemoryAndTheWrites(t *testing.T) {
+	for _, c := range []struct{ allowed, perSecond, want int64 }{
+		{allowed: 256, perSecond: 80, want: 1200},
+		{allowed: 4000, perSecond: 80, want: 4000},
+		{allowed: 8000, perSecond: 80, want: 6400},
+		{allowed: 8000, perSecond: 5, want: 600},
+	} {
+		s := span{allowed: c.allowed << 20}
+		s.note(spanWindow, c.perSecond<<20*int64(spanWindow.Seconds()))
+		if got := (minSpan + s.extra) >> 20; got != c.want {
+			t.Errorf("with %+v the span is %d MiB", c, got)
+		}
+	}
+}

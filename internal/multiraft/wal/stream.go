@@ -19,6 +19,8 @@ import (
 type Owner interface {
 	// Release hands back a message that was given to [Stream.Hold].
 	Release(from *raft.RawNode, m *pb.Message)
+	// Synced reports that the log is durable up to an entry, after [Stream.TellSynced].
+	Synced(last uint64)
 }
 
 // Stream is one replica's Raft log: its part of the shared log, and the end of that in memory.
@@ -41,6 +43,8 @@ type Stream struct {
 	durableCommit uint64
 	// lastBatch numbers the last batch with a vote or an entry of this stream.
 	lastBatch uint64
+	// tells is one more than the place of its last request for [Owner.Synced] among the commits of its batch.
+	tells int
 	// held counts the messages that wait for a batch.
 	held int
 	// wroteAt is when it last got a client's entry.
@@ -212,7 +216,7 @@ func (s *Stream) remember(logged []*pb.Entry) {
 func (s *Stream) SaveState() {
 	s.stored.SetState(s.hard)
 	s.w.SyncSoon()
-	s.w.open.commits = append(s.w.open.commits, savedCommit{s, s.hard.Commit})
+	s.w.open.commits = append(s.w.open.commits, savedCommit{s, s.hard.Commit, 0})
 }
 
 // SaveCommit sees to it that DurableCommit will reach a committed index. A commit index alone is
@@ -277,6 +281,16 @@ func (s *Stream) Hold(from *raft.RawNode, m *pb.Message) {
 	}
 	batch.messages = append(batch.messages, heldMessage{s, from, m})
 	s.held++
+}
+
+// TellSynced follows [Stream.Save], and has the owner told once those entries are durable: once for each batch.
+func (s *Stream) TellSynced() {
+	commits := s.w.open.commits
+	if s.tells > 0 && s.tells <= len(commits) && commits[s.tells-1].stream == s {
+		commits[s.tells-1].last = 0
+	}
+	s.tells = len(commits)
+	commits[s.tells-1].last = s.Last()
 }
 
 // Held returns how many messages are being kept.

@@ -32,14 +32,17 @@ type rig struct {
 	released []uint64
 }
 
-func (r *rig) Free() int64     { return 1 << 40 }
-func (r *rig) BeforeSeal(bool) {}
-func (r *rig) Urgent() bool    { return false }
-func (r *rig) AfterSync()      {}
-func (r *rig) AnyAway() bool   { return r.away }
-func (r *rig) Full() bool      { return r.full }
+func (r *rig) Free() int64           { return 1 << 40 }
+func (r *rig) BeforeSeal(bool)       {}
+func (r *rig) Urgent() bool          { return false }
+func (r *rig) AfterSync()            {}
+func (r *rig) AnyAway() bool         { return r.away }
+func (r *rig) Full() bool            { return r.full }
+func (r *rig) NearlyExhausted() bool { return false }
 
 func (r *rig) Release(_ *raft.RawNode, m *pb.Message) { r.released = append(r.released, m.GetIndex()) }
+
+func (r *rig) Synced(last uint64) { r.released = append(r.released, last) }
 
 func openLog(t *testing.T, mem *disk.Mem) *raftlog.Log {
 	log, err := raftlog.Open(mem, "log", options)
@@ -353,6 +356,50 @@ func TestSyncsKeepToTheirShareOfTheDiskButALoneOneDoesNotWait(t *testing.T) {
 		if r.clock.Env.Settle(); !s.Saved() {
 			t.Fatal("a write after a pause had to wait")
 		}
+	}
+}
+
+func TestSyncsDoNotWaitWhileTheBudgetHasAllowanceAndOweNothingForThat(t *testing.T) {
+	r := newRig(t)
+	s := r.stream(1)
+	written := func() bool {
+		add(s, 10)
+		r.Write(false)
+		r.clock.Env.Settle()
+		return s.Saved()
+	}
+	r.clock.Env.DiskSpare = true
+	for range 3 * syncBurst {
+		if !written() {
+			t.Fatal("a write waited for a disk with allowance left")
+		}
+	}
+	if r.clock.Env.DiskSpare = false; written() {
+		t.Fatal("a write went beyond both the budget and the log's share")
+	}
+	if r.clock.Pass(syncGap); !written() {
+		t.Fatal("the log has lost its share")
+	}
+}
+
+func TestAnOwnerIsToldOnceOfEachBatch(t *testing.T) {
+	r := newRig(t)
+	s, other := r.stream(1), r.stream(2)
+	save := func(s *Stream) {
+		add(s, 10)
+		s.TellSynced()
+	}
+	save(s)
+	add(other, 10)
+	save(s)
+	first := s.Last()
+	r.Write(false)
+	save(s) // while that batch is being written
+	if r.clock.Env.Settle(); !slices.Equal(r.released, []uint64{first}) {
+		t.Fatalf("after the batch up to %d, it was told of %v", first, r.released)
+	}
+	if r.sync(); !slices.Equal(r.released, []uint64{first, first + 1}) {
+		t.Fatalf("after the next, it was told of %v", r.released)
 	}
 }
 

@@ -44,17 +44,30 @@ func NewMessage(kind pb.MessageType, from, to, term uint64) *pb.Message {
 }
 
 func (f *Frame) newMessage(kind pb.MessageType, from, to, term uint64) *pb.Message {
-	answered := kind == pb.MsgApp || kind == pb.MsgHeartbeat
-	if !answered && kind != pb.MsgAppResp && kind != pb.MsgHeartbeatResp {
+	if !isAnswered(kind) && kind != pb.MsgAppResp && kind != pb.MsgHeartbeatResp {
 		return NewMessage(kind, from, to, term)
 	}
 	if len(f.boxes) == cap(f.boxes) { // those in use stay where they are
 		f.boxes = make([]box, 0, 2*cap(f.boxes)+1)
 	}
 	f.boxes = f.boxes[:len(f.boxes)+1]
-	m := f.boxes[len(f.boxes)-1].fill(kind, from, to, term)
-	if answered {
-		m.From = new(from) // all that Raft keeps of the message: it addresses its answer with this pointer
+	return f.boxes[len(f.boxes)-1].fill(kind, from, to, term)
+}
+
+// Keep lets what Raft keeps of a message outlast its frame: it addresses its answer with the pointer to the sender.
+func Keep(m *pb.Message) {
+	if isAnswered(m.GetType()) {
+		m.From = new(m.GetFrom())
 	}
-	return m
+}
+
+func isAnswered(kind pb.MessageType) bool { return kind == pb.MsgApp || kind == pb.MsgHeartbeat }
+
+// A Scratch is the memory of one message at a time.
+type Scratch struct{ box box }
+
+// Reset is [NewMessage] in that memory.
+func (s *Scratch) Reset(kind pb.MessageType, from, to, term uint64) *pb.Message {
+	s.box = box{}
+	return s.box.fill(kind, from, to, term)
 }

@@ -265,6 +265,29 @@ func TestNewReplicaGetsTheFileAndThenWhatWasWrittenMeanwhile(t *testing.T) {
 	}
 }
 
+func TestOnlyABusyFileIsRepairedFromItsLastCheckpoint(t *testing.T) {
+	for priority, want := range map[wire.Priority]uint64{wire.PriorityBusy: 1, wire.PriorityQuiet: 2} {
+		k := newLink(t)
+		l, behind := k.found(1, 4*chunk, true), k.to.Replicas[1]
+		both := l.history.Write(100)
+		l.Commit(entries.New(both.GetIndex(), both.GetTerm(), both.GetType(), slices.Clone(both.Data)))
+		behind.Commit(both)
+		l.write(20, chunk/2)
+		var base uint64
+		k.carry = func(it wire.Item) []wire.Item {
+			if pull, ok := it.Body.(wire.Pull); ok && pull.Hashes {
+				base = behind.Log().Base()
+			}
+			return []wire.Item{it}
+		}
+		k.receiver.Offer(k.to.peer, wire.Item{Group: 1, From: 2, To: 1}, wire.Offer{Term: 1, Priority: priority, File: true})
+		k.recover()
+		if k.wantLevel(); base != want {
+			t.Errorf("at priority %d it was repaired from entry %d", priority, base)
+		}
+	}
+}
+
 func TestFollowerWithAnUnusableFileGetsAnother(t *testing.T) {
 	k := newLink(t)
 	l := k.found(1, chunk, true)
@@ -406,8 +429,8 @@ func TestSlots(t *testing.T) {
 	}{
 		{false, [3]int{0, 0, 50}, [3]int{0, 0, slots}},
 		{false, [3]int{0, 50, 50}, [3]int{0, slots - 1, 1}},
-		{true, [3]int{0, 0, 50}, [3]int{0, 0, peerSlots}},
-		{true, [3]int{0, 50, 50}, [3]int{0, busySlots, peerSlots - busySlots}},
+		{true, [3]int{0, 0, 50}, [3]int{0, 0, slots / 2}},
+		{true, [3]int{0, 50, 50}, [3]int{0, slots / 2, slots / 2}},
 		{true, [3]int{50, 50, 50}, [3]int{2 * slots, 0, 0}},
 	} {
 		k, group := newLink(t), uint64(0)
@@ -578,8 +601,8 @@ func TestTheLargestBusyGroupsGoFirst(t *testing.T) {
 			wire.Offer{Term: 1, Priority: wire.PriorityBusy, Bytes: int64(group * 7 % groups)})
 	}
 	k.run(time.Second)
-	small := func(r *recovery) bool { return r.left < groups-busySlots }
-	if running := k.receiver.running; len(running) != busySlots || slices.ContainsFunc(running, small) {
+	small := func(r *recovery) bool { return r.left < groups-slots/2 }
+	if running := k.receiver.running; len(running) != slots/2 || slices.ContainsFunc(running, small) {
 		t.Errorf("%d run, and not the largest", len(running))
 	}
 }
@@ -605,7 +628,7 @@ func TestWritesAreHeldOnlyForAFollowerThatFailsTwiceToGain(t *testing.T) {
 func TestPagesAreSentInPlaceOfEntriesThatLieFarApart(t *testing.T) {
 	for writes, wantFile := range map[int]bool{40: false, 120: true} {
 		k := newLink(t)
-		k.sender.cachedLog = 256 << 10
+		k.sender.longestPass = 256 << 10
 		l, other := k.found(1, 2*chunk, true), k.found(2, chunk, false)
 		for range writes {
 			k.from.Log.NoteLag()

@@ -65,6 +65,11 @@ func (rc *Receiver) FilePiece(group uint64, piece wire.FilePiece) {
 		rc.end(r) // a repeated pull has pinned another file, which would answer every further one
 		return
 	}
+	if r.inStep { // entries no longer do, and a file must wait for a slot
+		rc.parked = append(rc.parked, &recovery{group: group, deadline: rc.o.Loop.Now() + transferWait})
+		rc.end(r)
+		return
+	}
 	if r.file == nil && !rc.accept(r, piece) {
 		return
 	}

@@ -40,18 +40,12 @@ const (
 	// Each recovery whose pulls were all answered within quickPull gives one back.
 	slots, minSlots = 24, 2
 	quickPull       = pullWait / 3
-	// While clients are busy, one peer serves at most peerSlots of them, and busySlots of busy
-	// groups. Those are best done one after another, since they fall behind while they wait.
-	peerSlots, busySlots = 6, 3
-	// While clients are busy, a node pulls about peerRate chunks a second from one peer, and
-	// pullRate from all together: 12 and 48 MiB/s by default. A node that was away gains on its
-	// leaders only by what it pulls beyond what they write.
-	peerRate, pullRate = 24, 96
-	// For welcomeTime after its start it pulls little, since all its clients are connecting anew.
-	welcomeTime = 3 * time.Second
-	// A byte of a file counts for fileWeight of peerRate. The peer reads it as it lies, and must pick
-	// entries out of five times as much log.
-	fileWeight = 0.4
+	// While clients are busy, a node pulls as fast as its CPU and the supplier's can spare: see [load.Spare]. However
+	// short they are, it pulls pullRate chunks a second, which is 32 MiB/s by default, and one peer supplies
+	// fileRate, or passRate for a volley. That peer is short because this node is away, and supplying takes little.
+	pullRate, fileRate, passRate = 64, 90, 60
+	// For welcomeTime after its start it pulls only at trickleRate, since all its clients are connecting anew.
+	welcomeTime, trickleRate = 3 * time.Second, 6
 
 	// maxTransfers bounds the files that a node sends at once. More pulls are declined.
 	maxTransfers = 64
@@ -132,6 +126,8 @@ type recovery struct {
 	silenced bool
 	// needsFile says that some entry is too large for the link.
 	needsFile bool
+	// inStep says that it is in the volley of its peer, and not among those that run.
+	inStep bool
 	// after is the last entry pulled.
 	after uint64
 
@@ -147,6 +143,7 @@ type recovery struct {
 type source struct {
 	// waiting may still list a recovery that has since started, moved up or changed its peer.
 	waiting [wire.PriorityQuiet + 1][]*recovery
+	volley  volley
 	pace    rate.Pace
 	// gauge is for one boot of the peer. Pulls that its death cut short say nothing of the link.
 	gauge gauge
@@ -213,7 +210,7 @@ func (rc *Receiver) Has(group uint64) bool { return rc.byGroup[group] != nil }
 // takes. Beyond a bound, which the log must have room for, they are left to the log.
 func (rc *Receiver) KeepsTail(group uint64, bytes int) bool {
 	r, most := rc.byGroup[group], min(keptChunks*rc.o.Chunk, int(rc.o.Segment))
-	return r != nil && r.phase != queued && bytes < most/len(rc.running)
+	return r != nil && r.phase != queued && !r.inStep && bytes < most/len(rc.running)
 }
 
 // Cancel ends a group's recovery, if it has one.
@@ -252,15 +249,26 @@ func (rc *Receiver) Offer(p *peers.Peer, it wire.Item, o wire.Offer) {
 		r = &recovery{group: it.Group, priority: o.Priority}
 		rc.byGroup[it.Group] = r
 	} else if r.phase != queued {
+		if r.inStep {
+			r.priority = o.Priority
+		}
 		return
 	}
-	if r.peer != p || o.Priority < r.priority {
+	moves := r.peer != p || o.Priority < r.priority
+	if moves {
 		r.priority = o.Priority
-		waiting := &rc.source(p).waiting[r.priority]
-		*waiting = slices.Insert(*waiting, rc.placeAmong(*waiting, it.Group, o), r)
 	}
 	r.replica, r.leader, r.peer, r.term, r.left = it.To, it.From, p, o.Term, o.Bytes
 	r.supplier, r.leaderAt, r.system, r.expectsFile = it.From, p, o.System, o.File
+	if o.File && o.Priority != wire.PriorityQuiet && rc.repairable(r) {
+		rc.replicas.Follower(r.group).File().AwaitRepair()
+	}
+	if rc.pullsInStep(r) {
+		rc.joinVolley(r)
+	} else if moves {
+		waiting := &rc.source(p).waiting[r.priority]
+		*waiting = slices.Insert(*waiting, rc.placeAmong(*waiting, it.Group, o), r)
+	}
 }
 
 // placeAmong returns where an offer goes among those that wait. Of busy groups the largest go first, or
@@ -282,55 +290,72 @@ func (rc *Receiver) Run() {
 	if rc.Idle() {
 		return
 	}
-	o, base := &rc.o, pullRate
+	o := &rc.o
+	bounds := rate.AtLeast(float64(pullRate * o.Chunk))
 	if o.Log.NearlyFull() || o.Loop.Now() < welcomeTime {
-		base /= 16
+		bounds = rate.Fixed(float64(trickleRate * o.Chunk))
 	}
-	o.Load.Earn(&rc.pace, float64(base*o.Chunk), o.Load.Usage())
+	o.Load.Earn(&rc.pace, bounds, o.Load.Usage())
 	for _, p := range o.Peers.All() {
-		o.Load.Earn(&rc.source(p).pace, float64(peerRate*o.Chunk), p.Usage())
+		o.Load.Earn(&rc.source(p).pace, rate.AtLeast(float64(fileRate*o.Chunk)), p.Usage())
+		rc.runVolley(p)
 	}
-	running := len(rc.running)
+	few := len(rc.running) <= minSlots
 	for _, r := range slices.Clone(rc.running) {
-		switch {
-		case r.phase == due && !r.peer.View().Reachable:
-			rc.park(r)
-		case r.phase == due && rc.mayPull(r.peer, r.priority):
+		if rc.watch(r, few); r.phase == due && rc.mayPull(rc.paceOf(r), r.priority) {
 			rc.pull(r)
-		case r.phase == pulling && o.Loop.Now() > r.deadline:
-			rc.giveUp(r, running)
-		case r.phase == pulling && !r.peer.View().Reachable:
-			// Its pings may only be waiting behind this very piece.
-			rc.source(r.peer).gauge.failed(o.Loop.Now(), r.halvings)
-			if !r.silenced && r.halvings == maxHalvings {
-				rc.slots = max(rc.slots-1, minSlots)
-			}
-			r.silenced = true
 		}
 	}
 	for rc.start(wire.PriorityEndangered) {
 	}
-	// One slot is kept for quiet groups, so that busy ones cannot starve them.
-	quiet := func(r *recovery) bool { return r.priority == wire.PriorityQuiet }
-	if !slices.ContainsFunc(rc.running, quiet) {
-		rc.start(wire.PriorityQuiet)
+	// One slot is kept for quiet groups, so that busy ones cannot starve them. Under load it is half of them: small files
+	// cost the disk operations and large ones bytes, so both kinds are done sooner side by side.
+	kept := 1
+	if o.Load.CellBusy() {
+		kept = rc.slots / 2
+	}
+	for quiet := rc.count(func(r *recovery) bool { return r.priority == wire.PriorityQuiet }); quiet < kept && rc.start(wire.PriorityQuiet); {
+		quiet++
 	}
 	for rc.start(wire.PriorityBusy) {
 	}
-	// Under load they also take the slots that busy ones may not. Small files cost the disk operations and
-	// large ones bytes, so both kinds are done sooner side by side.
-	busyOnesWait := func(s *source) bool { return len(s.waiting[wire.PriorityBusy]) > 0 }
-	for (o.Load.CellBusy() || !slices.ContainsFunc(rc.sources, busyOnesWait)) && rc.start(wire.PriorityQuiet) {
+	for rc.start(wire.PriorityQuiet) {
+	}
+}
+
+func (rc *Receiver) count(which func(*recovery) bool) (n int) {
+	for _, r := range rc.running {
+		if which(r) {
+			n++
+		}
+	}
+	return n
+}
+
+// watch deals with a recovery whose peer is out of reach or late. With linkAtFault, the others do not explain that.
+func (rc *Receiver) watch(r *recovery, linkAtFault bool) {
+	switch now := rc.o.Loop.Now(); {
+	case r.phase == due && !r.peer.View().Reachable:
+		rc.park(r)
+	case r.phase == pulling && now > r.deadline:
+		rc.giveUp(r, linkAtFault)
+	case r.phase == pulling && !r.peer.View().Reachable:
+		// Its pings may only be waiting behind this very piece.
+		rc.source(r.peer).gauge.failed(now, r.halvings)
+		if !r.silenced && r.halvings == maxHalvings {
+			rc.slots = max(rc.slots-1, minSlots)
+		}
+		r.silenced = true
 	}
 }
 
 // giveUp drops a recovery whose pull is unanswered, and asks less of the link. Fewer recoveries are the
 // cure for a long queue, and smaller pieces for a peer that falls silent behind one.
-func (rc *Receiver) giveUp(r *recovery, running int) {
-	if !r.silenced {
+func (rc *Receiver) giveUp(r *recovery, linkAtFault bool) {
+	if !r.silenced && !r.inStep {
 		rc.slots = max(rc.slots-1, minSlots)
 	}
-	if gauge := &rc.source(r.peer).gauge; r.silenced || running <= minSlots {
+	if gauge := &rc.source(r.peer).gauge; r.silenced || linkAtFault {
 		// An entry cannot be cut any smaller, but a file can.
 		r.needsFile = r.file == nil && r.halvings == maxHalvings && gauge.late
 		gauge.failed(rc.o.Loop.Now(), r.halvings)
@@ -382,8 +407,8 @@ func (rc *Receiver) discard(which func(*recovery) bool) {
 	})
 }
 
-func (rc *Receiver) mayPull(p *peers.Peer, class wire.Priority) bool {
-	paid := rc.pace.HasCredit() && rc.source(p).pace.HasCredit()
+func (rc *Receiver) mayPull(supplier *rate.Pace, class wire.Priority) bool {
+	paid := rc.pace.HasCredit() && supplier.HasCredit()
 	return (paid || class == wire.PriorityEndangered) && rc.o.Log.RoomToCatchUp()
 }
 
@@ -392,16 +417,9 @@ func (rc *Receiver) hasSlot(p *peers.Peer, class wire.Priority) bool {
 	if class == wire.PriorityEndangered {
 		return len(rc.running) < 2*rc.slots
 	}
-	all, busy := 0, 0
-	for _, r := range rc.running {
-		if r.peer == p {
-			if all++; r.priority == wire.PriorityBusy {
-				busy++
-			}
-		}
-	}
-	return len(rc.running) < rc.slots && rc.mayPull(p, class) &&
-		(!rc.o.Load.CellBusy() || all < peerSlots && (class == wire.PriorityQuiet || busy < busySlots))
+	// A peer with more under way would only take longer over each, and their groups fall behind meanwhile.
+	crowded := rc.o.Load.CellBusy() && rc.count(func(r *recovery) bool { return r.peer == p && r.priority == class }) >= slots/2
+	return len(rc.running) < rc.slots && !crowded && rc.mayPull(&rc.source(p).pace, class)
 }
 
 // start starts a recovery of a class, taking the peers in turn, and reports whether it could.
@@ -510,17 +528,26 @@ func (rc *Receiver) pull(r *recovery) {
 }
 
 func (rc *Receiver) charge(r *recovery, bytes int) {
-	if 2*bytes >= rc.o.Chunk>>r.halvings { // a small piece says little about the link
+	carried := bytes
+	if v := &rc.source(r.peer).volley; r.inStep {
+		v.brought, v.answeredAt = v.brought+bytes, rc.o.Loop.Now()
+		carried = v.brought
+	}
+	if 2*carried >= rc.o.Chunk>>r.halvings { // a small piece says little about the link
 		rc.source(r.peer).gauge.answered(rc.o.Loop.Now(), rc.o.Loop.Since(r.pulledAt), r.halvings)
 	}
 	rc.pace.Pay(bytes)
-	if supplier := &rc.source(r.peer).pace; r.file != nil {
-		supplier.Pay(int(fileWeight * float64(bytes)))
-	} else {
-		supplier.Pay(bytes)
-	}
+	rc.paceOf(r).Pay(bytes)
 	rc.pulled += uint64(bytes)
 	rc.speed.Add(rc.o.Loop.Now(), float64(bytes))
+}
+
+// paceOf returns what spares a recovery's supplier.
+func (rc *Receiver) paceOf(r *recovery) *rate.Pace {
+	if r.inStep {
+		return &rc.source(r.peer).volley.pace
+	}
+	return &rc.source(r.peer).pace
 }
 
 // answered returns the recovery that waits for this answer, or nil.
@@ -549,6 +576,7 @@ func (rc *Receiver) askAnother(r *recovery) bool {
 		asked := m.Replica == r.leader || r.supplier != r.leader && m.Replica <= r.supplier
 		if p := rc.o.Peers.Find(m.Node); p != nil && p.View().Reachable && !asked && m.Replica != r.replica {
 			r.supplier, r.peer = m.Replica, p
+			rc.leaveVolley(r)
 			r.startOver()
 			return true
 		}

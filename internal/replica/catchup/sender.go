@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"io"
 	"slices"
 	"time"
 
@@ -13,12 +12,12 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
-	"github.com/flotilla-db/flotilla/internal/raftlog"
 	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
-// cachedLog is the stretch of the log that the page cache is counted on to keep.
-const cachedLog = 128 << 20
+// longestPass is the stretch of the log beyond which pages are sent in place of entries: two minutes of month end. The
+// entries would by then be half as many bytes, and the receiver writes them to its log before it writes the same pages.
+const longestPass = 768 << 20
 
 // Leader is a replica that is asked for what another lacks. It may not lead.
 type Leader interface {
@@ -50,20 +49,21 @@ type transfer struct {
 
 // Sender answers the pulls of other nodes.
 type Sender struct {
-	o         Options
-	transfers []*transfer
-	held      []heldGroup
-	cachedLog int64 // less in tests
+	o           Options
+	transfers   []*transfer
+	held        []heldGroup
+	pass        pass
+	longestPass int64 // less in tests
 	// spare are the buffers of pieces that have been sent. Left to the collector, they would be most of the
 	// node's garbage.
 	spare [][]byte
 }
 
 // NewSender returns one that is sending nothing.
-func NewSender(o Options) *Sender { return &Sender{o: o, cachedLog: cachedLog} }
+func NewSender(o Options) *Sender { return &Sender{o: o, pass: pass{o: &o}, longestPass: longestPass} }
 
-// Idle reports whether no file is being sent.
-func (s *Sender) Idle() bool { return len(s.transfers) == 0 }
+// Idle reports whether nothing is being sent.
+func (s *Sender) Idle() bool { return len(s.transfers) == 0 && !s.pass.busy }
 
 // Cost returns the bytes that a replica with the entries up to after would be sent.
 func (s *Sender) Cost(l Leader, after uint64, needsFile bool) int64 {
@@ -102,9 +102,8 @@ func (s *Sender) costOf(file *files.File) int64 {
 	return file.Size() + min(fileCost, s.o.Log.Capacity()/16)
 }
 
-// scattered reports whether the entries that follow after would take more reading than the whole file. A
-// node that returns asks for the same stretch of the log for each of its groups. That is read only once
-// if the page cache can keep it, and otherwise more slowly than the log grows.
+// scattered reports whether the entries that follow after are spread over too much of the log, and would take more
+// reading than the whole file.
 func (s *Sender) scattered(l Leader, after uint64) bool {
 	log, file, chunk := l.Log(), l.File(), int64(s.o.Chunk)
 	last := min(file.Whole(), log.FirstInMemory()-1)
@@ -113,7 +112,7 @@ func (s *Sender) scattered(l Leader, after uint64) bool {
 	}
 	from, begins := log.Position(after + 1)
 	to, ends := log.Position(last)
-	return begins && ends && to-from > s.cachedLog && min(to-from, int64(last-after)*chunk) > s.costOf(file)
+	return begins && ends && to-from > s.longestPass && min(to-from, int64(last-after)*chunk) > s.costOf(file)
 }
 
 // Pull answers a pull.
@@ -136,10 +135,10 @@ func (s *Sender) Pull(l Leader, p *peers.Peer, it wire.Item, request wire.Pull) 
 	case l.Config().Member(it.From) == nil || request.Offset != 0:
 		answer(wire.Decline{ID: request.ID})
 	case l.Retention() == nil:
-		s.standIn(l, it, request, answer)
+		s.standIn(l, p, it, request, answer)
 	case (!request.NeedFile && !s.scattered(l, request.After) || entriesWillDo) && s.logIsCheaper(l, request.After),
 		!request.NeedFile && mustKeepLog(l, request.After):
-		s.sendLog(l, s.judge(l, it.From, request), it, request, answer)
+		s.sendLog(l, p, s.judge(l, it.From, request), it, request, answer)
 	default:
 		s.startTransfer(l, s.judge(l, it.From, request), request, answer)
 	}
@@ -147,14 +146,14 @@ func (s *Sender) Pull(l Leader, p *peers.Peer, it wire.Item, request wire.Pull) 
 
 // standIn answers for a leader that lacks what is wanted. It sends only what was committed by that
 // leader's term, and so is part of that leader's history.
-func (s *Sender) standIn(l Leader, it wire.Item, request wire.Pull, answer func(wire.Body)) {
+func (s *Sender) standIn(l Leader, p *peers.Peer, it wire.Item, request wire.Pull, answer func(wire.Body)) {
 	log, file, to := l.Log(), l.File(), &laggard{replica: it.From}
 	hasFile := file.Readable(log.Applied()) && !file.Unpublished() || file.Forgone()
 	switch {
 	case request.Blank || request.Term != log.Hard().Term:
 		answer(wire.Decline{ID: request.ID})
 	case !request.NeedFile && request.After < log.Applied() && s.logIsCheaper(l, request.After):
-		s.sendLog(l, to, it, request, answer)
+		s.sendLog(l, p, to, it, request, answer)
 	case hasFile && len(s.transfers) < maxTransfers:
 		s.sendFile(s.pin(l, to, request.ID), request, answer)
 	default:
@@ -163,7 +162,7 @@ func (s *Sender) standIn(l Leader, it wire.Item, request wire.Pull, answer func(
 }
 
 // sendLog answers with an ordinary append, as Raft would if it had the entries in memory.
-func (s *Sender) sendLog(l Leader, to *laggard, it wire.Item, request wire.Pull,
+func (s *Sender) sendLog(l Leader, p *peers.Peer, to *laggard, it wire.Item, request wire.Pull,
 	answer func(wire.Body)) {
 	log, retention, next := l.Log(), l.Retention(), request.After+1
 	afterTerm, _ := log.Term(request.After)
@@ -190,29 +189,16 @@ func (s *Sender) sendLog(l Leader, to *laggard, it wire.Item, request wire.Pull,
 		send(log.Slice(next, last()+1, uint64(s.most(request))))
 		return
 	}
-	read := log.Read(next, last()+1, s.most(request))
-	if read == nil {
-		answer(wire.Decline{ID: request.ID})
-		return
+	pull := logPull{
+		from: l, peer: p, next: next, most: s.most(request), send: send,
+		current: func() bool { return l.Retention() == retention && log.Hard().Term == term },
+		decline: func() { answer(wire.Decline{ID: request.ID}) },
 	}
-	read.InBackground(s.o.Files.InBackground)
-	var stored []raftlog.Entry
-	s.o.Loop.Go(func() (err error) {
-		stored, err = read.Run()
-		return err
-	}, func(err error) {
-		if err != nil {
-			// Those that are kept only for followers are no loss: the file goes in their place. The
-			// others become such entries with the next checkpoint.
-			s.o.Loop.Fail("reading the log for a follower", err)
-			log.Forget(log.Base())
-		}
-		if err != nil || l.Retention() != retention || log.Hard().Term != term {
-			answer(wire.Decline{ID: request.ID})
-		} else {
-			send(entries.FromLog(stored))
-		}
-	})
+	if retention == nil {
+		s.pass.readAlone(pull, last())
+	} else {
+		s.pass.add(pull)
+	}
 }
 
 // startTransfer pins the file.
@@ -261,19 +247,6 @@ func (s *Sender) most(request wire.Pull) int {
 	return int(min(request.Most, int64(s.o.Chunk)))
 }
 
-// read fills data with some ranges of the file, which has zeros past its end.
-func (t *transfer) read(data []byte, ranges []pages.Range) error {
-	for _, r := range ranges {
-		n, err := t.snapshot.ReadAt(data[:r.Length], r.Offset)
-		if err != nil && err != io.EOF {
-			return err
-		}
-		clear(data[n:r.Length])
-		data = data[r.Length:]
-	}
-	return nil
-}
-
 func (s *Sender) sendFile(t *transfer, request wire.Pull, answer func(wire.Body)) {
 	size, offset, now := t.file.Version.Size, request.Offset, s.o.Loop.Now()
 	most, ranges := int64(s.most(request)), request.Ranges
@@ -300,7 +273,7 @@ func (s *Sender) sendFile(t *transfer, request wire.Pull, answer func(wire.Body)
 		if request.Hashes {
 			return t.snapshot.ReadHashes(data, offset)
 		}
-		return t.read(data, ranges)
+		return t.snapshot.ReadRanges(data, ranges)
 	}, func(err error) {
 		defer func() { s.spare = append(s.spare, data) }()
 		if err != nil {
@@ -328,6 +301,9 @@ func (s *Sender) buffer() []byte {
 func (s *Sender) Tick() {
 	if s.dropReleased(); s.Idle() {
 		s.spare = nil
+	}
+	if !s.pass.busy && s.o.Loop.Since(s.pass.usedAt) > pullWait {
+		s.pass.buffer = nil
 	}
 	s.end(func(t *transfer) bool { return s.o.Loop.Since(t.pulledAt) > transferWait })
 }

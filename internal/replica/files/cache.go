@@ -1,52 +1,78 @@
 package files
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
-// PageCache decides how much of each file the kernel's page cache should hold, and reads that in (warm.go).
+// PageCache shares out the memory that is left for pages. In order of claim:
+//
+//	in the process      the hot pages of leaders, then those of heirs (standby.go)
+//	in the page cache   leaders' name.db, then the hot files that the process does not hold, then all else
 type PageCache struct {
 	s *Scheduler
-	// dirtyBytes and dirtyHot are the sizes of the dirty files, and of their hot files.
-	dirtyBytes, dirtyHot int64
-	// maxCached is the size of the largest hot file that a follower keeps there.
-	maxCached int64
-	// queue has the files that the last survey found in need of warming.
-	queue    queue
-	rehearse func(*pages.Snapshot)
+	// room is for the pages in the process, and size is that of the page cache.
+	room, size int64
+	// The last survey found these sizes among the dirty files: of all with their hot files, of the leaders' name.db,
+	// and of the hot files of followers that do not stand by.
+	all, led, unheld int64
+	// coldHeirs says that it found some busy file that should stand by, and does not.
+	coldHeirs bool
 }
 
-// share keeps as many of the followers' hot files in the page cache as fit, the small ones first.
-// If all were kept and did not fit, each would be pushed out just before its turn came again.
-func (c *PageCache) share() {
-	excess := c.dirtyHot - c.s.limits.Cache*7/8
-	if c.maxCached = math.MaxInt64; excess <= 0 {
+// RehearseWith is [pages.Pool.RehearseWith].
+func (c *PageCache) RehearseWith(read func(*pages.Rehearsal)) { c.s.pool.RehearseWith(read) }
+
+// tick gives back the pages for which the node no longer has room.
+func (c *PageCache) tick() {
+	s := c.s
+	leaders, heirs := s.pool.Kept()
+	if c.room, c.size = s.limits.Pending, s.limits.Cache; s.limits.Account != nil {
+		c.room, c.size = s.limits.Account.Share(leaders + heirs)
+	}
+	if s.pool.SetKeepRoom(c.room); c.free() >= 0 {
 		return
 	}
-	var sizes []int64
-	for _, f := range c.s.Dirty() {
-		if f.unfolded > 0 && f.owner.Role() != Leader {
-			sizes = append(sizes, f.unfolded)
+	// The largest have the least to show for each page.
+	open := slices.DeleteFunc(slices.Clone(s.Dirty()), func(f *File) bool { return f.store == nil })
+	slices.SortStableFunc(open, func(a, b *File) int { return cmp.Compare(b.unfolded, a.unfolded) })
+	for _, giveBack := range []func(*pages.Store){(*pages.Store).StandDown, (*pages.Store).Shed} {
+		for i := 0; i < len(open) && c.free() < 0; i++ {
+			giveBack(open[i].store)
 		}
-	}
-	slices.Sort(sizes)
-	for i := len(sizes) - 1; i >= 0 && excess > 0; i-- {
-		excess, c.maxCached = excess-sizes[i], sizes[i]-1
 	}
 }
 
-// caching says how much of a file the page cache should keep. A leader's comes first, and the hot
-// files of followers next, since they may have to lead at any moment.
+// free returns how much more the process may keep.
+func (c *PageCache) free() int64 {
+	leaders, heirs := c.s.pool.Kept()
+	return c.room - leaders - heirs
+}
+
+func (c *PageCache) beginSurvey() { c.all, c.led, c.unheld, c.coldHeirs = 0, 0, 0, false }
+
+// HasColdHeirs reports whether the node is the heir of a busy database whose pages it lacks.
+func (c *PageCache) HasColdHeirs() bool { return c.coldHeirs }
+
+func (c *PageCache) count(f *File) {
+	if c.all += f.size + f.unfolded; f.owner.Role() == Leader {
+		c.led += f.size
+	} else if !f.standsBy() {
+		c.unheld += f.unfolded
+		c.coldHeirs = c.coldHeirs || f.owner.Heir() && f.pending > c.s.standbyStep()
+	}
+}
+
+// caching says how much of a file the page cache should keep.
 func (c *PageCache) caching(f *File) pages.Caching {
 	switch {
-	case c.dirtyBytes+c.dirtyHot <= c.s.limits.Cache:
+	case c.all <= c.size:
 		return pages.CacheAll
 	case f.owner.Role() == Leader:
 		return pages.CacheUsed
-	case f.unfolded <= c.maxCached:
+	case c.led+c.unheld <= c.size:
 		return pages.CacheHot
 	}
 	return pages.CacheNothing

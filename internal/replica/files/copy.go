@@ -14,10 +14,13 @@ import (
 type Copy struct {
 	// Changed is [File.Changed] of its original.
 	Changed uint64
+	// Follows says that its replica is not about to lead, and so will hardly read it.
+	Follows bool
 
 	s          *Scheduler
 	dir        string
 	generation uint32
+	size       int64 // that was promised
 	stage      stage
 	repair     *repair // nil for a whole copy
 	version    pages.Version
@@ -37,7 +40,7 @@ type stage interface {
 func (s *Scheduler) NewCopy(group, replica uint64, size int64) *Copy {
 	generation := s.loop.Rand.Uint32()
 	return &Copy{
-		s: s, dir: datadir.Replica(group, replica, generation), generation: generation,
+		s: s, dir: datadir.Replica(group, replica, generation), generation: generation, size: size,
 		claim: s.space.Claim(space.Footprint(size)),
 	}
 }
@@ -47,6 +50,7 @@ func (c *Copy) Version() pages.Version { return c.version }
 
 // Fill makes the copy of all that content has. If that is nil, it stays empty.
 func (c *Copy) Fill(content io.Reader, done func(error)) {
+	uncached := c.Follows && c.size >= leastUncached && c.s.crowdsCache()
 	c.s.loop.Go(func() error {
 		if content == nil {
 			return nil
@@ -55,7 +59,8 @@ func (c *Copy) Fill(content io.Reader, done func(error)) {
 		if err != nil {
 			return err
 		}
-		if _, err = io.CopyBuffer(io.MultiWriter(stage, c.claim), content, make([]byte, 256<<10)); err == nil {
+		stage.Uncached = uncached
+		if _, err = io.CopyBuffer(io.MultiWriter(stage, c.claim), content, make([]byte, min(max(c.size, 16<<10), 256<<10))); err == nil {
 			c.version, err = stage.Finish()
 		}
 		if err != nil && !errors.Is(err, disk.ErrSync) { // which nothing may hide
@@ -63,6 +68,20 @@ func (c *Copy) Fill(content io.Reader, done func(error)) {
 		}
 		return err
 	}, done)
+}
+
+// leastUncached is the smallest copy for which it is worth asking.
+const leastUncached = 1 << 20
+
+// crowdsCache reports whether followers' new files would push leaders' out of the page cache.
+func (s *Scheduler) crowdsCache() bool {
+	var total int64
+	for _, f := range s.all.Members() {
+		if f.generation != nil {
+			total += f.size
+		}
+	}
+	return total > s.Cache.size/2
 }
 
 // Write gives the copy its next bytes, and completes it if those were the last. One may run at a time.

@@ -1,5 +1,7 @@
 package files
 
+import account "github.com/flotilla-db/flotilla/internal/memory"
+
 // State names the file's state.
 func (f *File) State() string {
 	return [...]string{"sound", "recovering", "probing", "faulty", "damaged", "obsolete"}[f.state]
@@ -21,3 +23,12 @@ func (f *File) Pieces() int64 { return f.unit.Bytes() }
 
 // LimitDirty sets [Limits.Dirty].
 func (s *Scheduler) LimitDirty(files int) { s.limits.Dirty = files }
+
+// WithAccount gives it the account of a node with so many bytes.
+func (s *Scheduler) WithAccount(bytes int64) *account.Account {
+	s.limits.Account = account.NewAccount(bytes)
+	return s.limits.Account
+}
+
+// Kept is [pages.Pool.Kept].
+func (s *Scheduler) Kept() (leaders, heirs int64) { return s.pool.Kept() }

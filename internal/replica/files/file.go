@@ -10,6 +10,7 @@
 package files
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -107,8 +108,8 @@ const (
 	replayJob
 	passJob // belongs to no one file
 	retryJob
-	warmJob
 	standbyJob
+	sweepJob
 	scrubJob
 	repairJob
 	checkpointJob
@@ -128,6 +129,8 @@ type File struct {
 	pieces int64
 	// unloaded says that its replica has become dormant. It gets another File when it is loaded.
 	unloaded bool
+	// preparedUntil is when the last [File.Prepare] runs out, and heirAt when it was last seen to be the heir's.
+	preparedUntil, heirAt time.Duration
 	// generation is nil until the first is installed.
 	*generation
 
@@ -141,6 +144,8 @@ type File struct {
 type generation struct {
 	id    uint32
 	state state
+	// repairBy is when the last [File.AwaitRepair] runs out.
+	repairBy time.Duration
 	// recoverTo is the last entry that a recovering file may have.
 	recoverTo uint64
 	// A forgone file is damaged only in that it has no room to grow. The log still continues it.
@@ -159,7 +164,6 @@ type generation struct {
 	unfolded int64
 	// baseChanged is the last entry up to the log's base that changed the file.
 	baseChanged uint64
-	warmth      warmth
 
 	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
 	fed, whole uint64
@@ -176,8 +180,9 @@ type generation struct {
 	size, pending int64
 	// footprint adds what the leader's head holds for them, as of the last feed or checkpoint.
 	footprint int64
-	// stoodBy is how much was pending when it last stood by.
-	stoodBy int64
+	standby   standby
+	// capturedUntil is set while its checkpoint waits: see capture.go.
+	capturedUntil time.Duration
 
 	job job
 	// users counts the job and any renames. afterwards is called once there are none.
@@ -270,7 +275,10 @@ func (f *File) Failing(within time.Duration) bool { return f.s.loop.Now() < f.re
 func (f *File) OutOfSpace() bool { return f.outOfSpaceAt != 0 && f.changedSinceBase() }
 
 // Head opens the file for a leader's writes. It must be readable.
-func (f *File) Head() *pages.Head { return f.open().Head() }
+func (f *File) Head() *pages.Head {
+	f.standby = standby{coldHead: !f.standsBy()}
+	return f.open().Head()
+}
 
 // Pin returns a snapshot of a readable or forgone file, for copying, and the entry at which it stands.
 func (f *File) Pin() (*pages.Snapshot, uint64) { return f.open().Pin().ForCopying(), f.whole }
@@ -369,16 +377,16 @@ func (f *File) measure() {
 	if f.store != nil {
 		pending, footprint, f.size = f.store.Pending(), f.store.Footprint(), f.store.Size()
 	}
-	f.s.memory.change(pending-f.pending, f.footprint, footprint)
+	f.s.memory.Change(pending-f.pending, f.footprint, footprint)
 	if pending < f.pending {
-		f.stoodBy = 0
+		f.standby.checkpointed(f.pending - pending)
 	}
 	f.pending, f.footprint = pending, footprint
 }
 
 // mayFeed reports whether there is memory for more of the file's deltas.
 func (f *File) mayFeed() bool {
-	return f.fedOn() && (f.s.memory.hasRoom() && f.s.assembly.mayAssemble(f) || f.owner.Role() == Leader)
+	return f.fedOn() && (f.s.memory.HasRoom() && f.s.assembly.mayAssemble(f) || f.owner.Role() == Leader)
 }
 
 // feed takes in the entry after fed.
@@ -441,6 +449,8 @@ func (s *Scheduler) runJob(f *File, kind job, work func() error, done func(), la
 		g.release()
 		switch {
 		case g.state >= damaged || f.owner.Role() == Ended:
+		case errors.Is(err, errCaptured):
+			s.awaitCapture(f)
 		case err != nil:
 			f.failed(err)
 		default:
@@ -502,12 +512,26 @@ func (f *File) mayCheckpoint() bool {
 }
 
 // checkpoint makes fed deltas durable in the file, and moves the stream's base up to them.
-func (f *File) checkpoint() {
+func (f *File) checkpoint() { f.writeCheckpoint(f.owner.Role() == Leader) }
+
+func (f *File) writeCheckpoint(captures bool) {
 	store, caching := f.open(), f.s.Cache.caching(f)
+	beginsStandby := !f.standsBy() && f.mayBeginStandby()
+	if beginsStandby {
+		f.standby = standby{stoodBy: f.pending}
+	}
 	upTo, lastDelta, boundary, probed := min(f.log.DurableCommit(), f.whole), f.lastDelta, f.whole, f.probed()
 	f.checkpointedAt = f.s.loop.Now()
 	var out pages.Outcome
 	f.run(checkpointJob, func() (err error) {
+		if captures && !store.Capture(upTo) {
+			return errCaptured
+		}
+		if beginsStandby {
+			if _, err := store.StandBy(upTo, caching); err != nil {
+				return err
+			}
+		}
 		out, err = store.Checkpoint(upTo, caching)
 		return err
 	}, func() {
@@ -536,7 +560,7 @@ func (f *File) checkpoint() {
 
 // wrote takes the outcome of a checkpoint or a fold, after which the file is durable up to an index.
 func (f *File) wrote(index uint64, out pages.Outcome) {
-	f.version, f.failures, f.warmth = out.Version, 0, f.s.Cache.warmthAfterWrite(f)
+	f.version, f.failures = out.Version, 0
 	f.s.leftovers.wrote = true
 	if f.setUnfolded(0); !out.Plain {
 		f.setUnfolded(max(out.Hot, 1))

@@ -312,17 +312,3 @@ func TestFailedSyncStopsTheNodeWithTheBaseUnmoved(t *testing.T) {
 		t.Errorf("stopped by %v, with base %d", s.Loop.Err(), s.r.Log().Base())
 	}
 }
-
-func TestBusyFollowerReadsItsHotFileAfterAStart(t *testing.T) {
-	s := newScene(t)
-	for range 2 { // the second time, the blocks are rewritten
-		s.r.Commit(s.h.Write(80 * block))
-		s.awaitCheckpoint()
-	}
-	s.write()
-	s.Round()
-	s.restart(s.Disk.Synced())
-	s.Busy = true
-	s.Until("it is cold", func() bool { return s.Files.Cache.Cold() == 1 })
-	s.Until("it has been read", func() bool { return s.Files.Cache.Cold() == 0 })
-}

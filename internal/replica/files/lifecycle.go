@@ -50,9 +50,6 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	f.unpublished, f.baseChanged = base.Unpublished, base.Changed
 	s.all.Add(f)
 	f.setUnfolded(base.Unfolded)
-	if base.Unfolded > minWarmed {
-		f.warmth = cold
-	}
 	// A leader's last entries may have reached only the others, and it may have led in any earlier term.
 	if f.loss.ownTerm = log.Hard().Term; log.Hard().Vote != f.replica {
 		f.loss.ownTerm--

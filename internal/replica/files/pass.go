@@ -40,16 +40,17 @@ type pass struct {
 // position returns where the next entry of a file is in the log, if a pass can feed it.
 func (p *pass) position(f *File) (pos int64, ok bool) {
 	if f.s.loop.Now() < p.retryAt || !f.running() || f.state > recovering || f.failures > 0 || !f.behind() ||
-		f.fed+1 >= f.log.FirstInMemory() || !f.mayFeed() || f.tooLarge() {
+		f.fed+1 >= f.log.FirstInMemory() || !f.mayFeed() || f.tooLarge() || f.awaitsRepair() {
 		return 0, false
 	}
 	return f.log.Position(f.fed + 1)
 }
 
 // spares reports whether a file's checkpoint should wait for the rest of its entries. It would write all
-// its hot pages for the few that it has so far.
+// its hot pages for the few that it has so far, and slow the pass down. So to wait is the quickest way to free
+// even a tight log, until that has no room left.
 func (p *pass) spares(f *File) bool {
-	return len(p.files) > 0 && f.behind() && !f.s.rushing() && !f.s.log.Tight()
+	return len(p.files) > 0 && f.behind() && !f.s.rushing() && f.s.log.Admits() > 0
 }
 
 // settling reports whether work that nobody waits for is put off.

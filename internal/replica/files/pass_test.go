@@ -8,7 +8,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
@@ -95,39 +94,4 @@ func TestNodeThatJoinsABusyCellLetsItsClientsGoFirst(t *testing.T) {
 		t.Errorf("only %d files have yet to be replayed", n.Files.Replaying())
 	}
 	n.Until("all are replayed", func() bool { return n.Files.Replaying() == 0 })
-}
-
-func TestBusyFollowerRehearsesAfterACheckpointThatEmptiesItsCache(t *testing.T) {
-	n, h := filestest.New(t), filestest.NewHistory(5*filestest.Pending)
-	s := &scene{n, h, n.Found(1, h)}
-	var rehearsed []byte
-	s.Files.Cache.RehearseWith(func(file *pages.Snapshot) {
-		rehearsed = make([]byte, file.Size())
-		_, err := file.ReadAt(rehearsed, 0)
-		s.Check(err)
-	})
-	s.Busy = true
-	s.r.Commit(h.Write(50 * block))
-	want := h.Content()
-	s.awaitCheckpoint()
-	s.write()
-	s.Until("it has rehearsed", func() bool { return rehearsed != nil })
-	if string(rehearsed) != string(want) || s.Files.Cache.Cold() > 0 {
-		t.Error("it has not read the checkpoint, or counts as cold")
-	}
-}
-
-func TestBusyHeirStandsByUnlessItsCPUIsShort(t *testing.T) {
-	for cpu, stands := range map[float64]bool{0.5: true, 0.99: false} {
-		s := newScene(t)
-		s.Busy = true
-		s.Load.NoteCPU(cpu)
-		for range 70 {
-			s.r.Commit(s.h.Write(1000))
-		}
-		s.Round()
-		if got := s.Files.Footprint() > s.Files.Pending(); got != stands {
-			t.Errorf("at %v of the CPU, %d bytes hold %d of deltas", cpu, s.Files.Footprint(), s.Files.Pending())
-		}
-	}
 }

@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -27,10 +28,25 @@ func (s *Scheduler) Repairable(f *File) bool {
 		f.version.Size > int64(s.limits.Chunk) && f.owner.Role() == Follower && (f.store == nil || !f.store.Pinned())
 }
 
+// A busy file's own entries change the same pages as those that it has missed. So a repair from its last checkpoint pulls
+// hardly more than one from their end, and spares the disk reading the log and writing those pages twice.
+
+// repairWait is how long a call of [File.AwaitRepair] lasts.
+const repairWait = 3 * time.Second
+
+// AwaitRepair says that a busy file is going to be repaired. Its entries stay in the log meanwhile.
+func (f *File) AwaitRepair() { f.repairBy = f.s.loop.Now() + repairWait }
+
+// awaitsRepair is false once memory or the log needs a checkpoint.
+func (f *File) awaitsRepair() bool {
+	s := f.s
+	return s.loop.Now() < f.repairBy && s.Repairable(f) && !s.rushing() && !s.log.Tight() && !s.Tight()
+}
+
 // NewRepair returns a repair of a repairable file, and calls done once that can take a plan. It returns nil
-// while the file has other work to do first: what its own log has need not be sent.
+// while the file has other work to do first: what a quiet one's own log has need not be sent.
 func (s *Scheduler) NewRepair(f *File, done func(error)) *Copy {
-	own := f.workable() && f.outOfSpaceAt == 0
+	own := f.workable() && f.outOfSpaceAt == 0 && !f.awaitsRepair()
 	switch {
 	case f.users > 0, s.settling():
 		return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	account "github.com/flotilla-db/flotilla/internal/memory"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
@@ -16,6 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
+	"github.com/flotilla-db/flotilla/internal/replica/files/cycle"
 	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
@@ -31,12 +33,9 @@ const (
 	// outOfSpaceFor is how long the log waits for a file that lacks room on a disk that has some.
 	outOfSpaceFor = 20 * time.Second
 
-	// Changed files are checkpointed in turn, each as late as the log allows, since that lets many changes
-	// to a page share one write. If many come due together, they are begun early enough to need no more
-	// than hurry times the average pace.
-	hurry = 1.25
-	// A disk with time to spare also checkpoints idle files, and those that have waited for minCycle. While
-	// clients are writing, they go one at a time, at most one in spareGap, and take a spareShare of the time.
+	// Package cycle says when a checkpoint is due. A disk with time to spare also checkpoints idle files, and those that
+	// have waited for minCycle. While clients are writing, they go one at a time, at most one in spareGap, and take a
+	// spareShare of the time.
 	minCycle, spareGap, spareShare = 45 * time.Second, 250 * time.Millisecond, 4
 	// That holds for up to manyDirty files. Each keeps its replica loaded, in some 7 KB however little has
 	// changed, and a migration leaves a thousand a second.
@@ -44,14 +43,14 @@ const (
 	// fixedCost is what the syncs and names of a checkpoint cost the disk, as so many bytes would.
 	fixedCost = 1 << 20
 
-	// A replay reads replayChunks times Limits.Chunk at once, and while clients are busy about
-	// replayRate times that a second: 56 MiB/s by default.
-	replayChunks, replayRate = 4, 112
+	// A replay reads replayChunks times Limits.Chunk at once, and while clients are busy at least
+	// replayRate times that a second: 36 MiB/s by default.
+	replayChunks, replayRate = 4, 72
 	// followerPatience is the most that a node has while it runs no calls, as when it has just returned. Its
 	// disk then keeps to the budget, but hardly rests.
 	followerPatience = 0.1
 	// surveyRate bounds the dirty files that are looked at per tick, on average. calmSurveyRate does
-	// while clients are busy and nothing presses.
+	// while clients are busy and nothing presses, and always up to a pause of two ticks.
 	surveyRate, calmSurveyRate = 512, 96
 )
 
@@ -62,8 +61,10 @@ type Limits struct {
 	// Pending is the memory for committed deltas that are in no checkpoint, and for the pages that
 	// leaders hold until then.
 	Pending int64
-	// Cache is how much of the files the page cache can hold.
-	Cache int64
+	// Account says how much memory is left for pages. Without one, the process keeps as many as Pending, and the
+	// page cache holds Cache.
+	Account *account.Account
+	Cache   int64
 	// Chunk is the unit in which replay is paced.
 	Chunk int
 	// Dirty, if set, is the count of files that takes the place of manyDirty.
@@ -106,8 +107,8 @@ type Scheduler struct {
 	Cache   PageCache
 	Dormant DormantFiles
 
-	memory      memory
-	forecast    forecast
+	memory      cycle.Memory
+	pace        pace
 	assembly    assembly
 	pass        pass
 	folder      folder
@@ -131,6 +132,8 @@ type Scheduler struct {
 	halted bool
 	// jobs counts those that run, by kind.
 	jobs [foldJob + 1]int
+	// captured has the files whose checkpoints wait for a commit.
+	captured []capturedFile
 	// atFirstRun is what Reconcile has left to do.
 	atFirstRun func()
 	// moving says that old hot files are being read into memory.
@@ -147,9 +150,6 @@ type Scheduler struct {
 	spilling          bool
 	spillAt, surveyAt time.Duration
 
-	// overdraft is how far the log has grown beyond where the next checkpoint should have begun, and total
-	// is the cost of all those that are queued.
-	overdraft, total float64
 	// checkpointedAt is when the last one worked, and spareAt when the next may begin that is not yet due.
 	checkpointedAt, spareAt time.Duration
 	replayPace              rate.Pace
@@ -164,6 +164,15 @@ type candidate struct {
 	score float64
 }
 
+// pop takes the most pressing candidate.
+func (q *queue) pop() *File {
+	last := len(*q) - 1
+	f := (*q)[last].file
+	(*q)[last].file = nil // or it would keep all of a replica that has become dormant
+	*q = (*q)[:last]
+	return f
+}
+
 func (q queue) sort() {
 	slices.SortStableFunc(q, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
 }
@@ -175,7 +184,8 @@ func NewScheduler(o Options) *Scheduler {
 		fs: o.FS, dir: o.Dir, pool: o.Pool, limits: o.Limits,
 		digests:     digest.NewQueue(o.Loop.Go),
 		housekeeper: housekeeper{loop: o.Loop},
-		memory:      newMemory(o.Limits.Pending),
+		memory:      cycle.NewMemory(o.Limits.Pending),
+		pace:        pace{Plan: cycle.Idle},
 		assembly:    assembly{loop: o.Loop, limit: o.Limits.Pending / assemblyShare},
 		taken:       1,
 		all:         loop.NewSet(func(f *File) *loop.Slot { return &f.allSlot }),
@@ -194,20 +204,17 @@ func NewScheduler(o Options) *Scheduler {
 func (s *Scheduler) Dirty() []*File { return s.dirty.Members() }
 
 // Tight reports whether leaders will soon refuse writes for want of memory.
-func (s *Scheduler) Tight() bool { return s.memory.pressure > s.memory.hard*3/4 }
+func (s *Scheduler) Tight() bool { return s.memory.Tight() }
 
 // Footprint returns the memory that checkpoints can free.
-func (s *Scheduler) Footprint() int64 { return s.memory.footprint }
+func (s *Scheduler) Footprint() int64 { return s.memory.Footprint() }
 
 // LimitMemory says how much of Limits.Pending the node can afford for now: before checkpoints hurry, and
 // at most.
-func (s *Scheduler) LimitMemory(soft, hard int64) { s.memory.afford(soft, hard) }
+func (s *Scheduler) LimitMemory(soft, hard int64) { s.memory.Afford(soft, hard) }
 
 // Pending returns the bytes of committed deltas that are in memory.
-func (s *Scheduler) Pending() int64 { return s.memory.pending }
-
-// Admits returns the share of writes that leaders may take, so that checkpoints keep up.
-func (s *Scheduler) Admits() float64 { return min(s.memory.admits(), s.logAdmits()) }
+func (s *Scheduler) Pending() int64 { return s.memory.Pending() }
 
 // NoteTaken says what share they do take.
 func (s *Scheduler) NoteTaken(share float64) { s.taken = share }
@@ -233,7 +240,7 @@ func (s *Scheduler) Replaying() (n int) {
 // Idle counts the files that nothing writes any more, and that wait for a checkpoint.
 func (s *Scheduler) Idle() int { return len(s.spares) }
 
-// Unready counts the files that the last survey found yet to be replayed or warmed since the start.
+// Unready counts the files that the last survey found yet to be replayed since the start.
 func (s *Scheduler) Unready() int { return s.unready }
 
 // CanFreeLog reports whether the node can free some entries by its own work.
@@ -271,6 +278,7 @@ func (s *Scheduler) Tick() {
 	s.digests.Expire(s.loop.Now())
 	s.checker.next()
 	s.limitReplaced()
+	s.Cache.tick()
 	if s.space.Tick(s.dirty.Len() > 0); s.space.Inheriting() && s.Replaying() == 0 {
 		s.space.Replayed()
 	}
@@ -295,6 +303,7 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 		return false
 	}
 	s.changed, s.awaitedSync = false, 0
+	s.resumeCaptured()
 	// Each needs the log from its base on. So with the youngest first, some serve long before all is read.
 	for _, f := range slices.SortedStableFunc(slices.Values(s.hurried.Members()), byAge) {
 		s.hurry(f)
@@ -329,7 +338,7 @@ func (s *Scheduler) working() (n int) {
 	for _, jobs := range s.jobs {
 		n += jobs
 	}
-	return n
+	return n + len(s.captured)
 }
 
 func (s *Scheduler) candidates() int {
@@ -340,7 +349,7 @@ func (s *Scheduler) candidates() int {
 func (s *Scheduler) rushing() bool { return s.loop.Draining() || s.log.Starved() }
 
 // impatient reports whether writes will soon be refused for want of checkpoints, or already are.
-func (s *Scheduler) impatient() bool { return s.memory.impatient() || s.forecast.late || s.taken < 1 }
+func (s *Scheduler) impatient() bool { return s.memory.Impatient() || s.pace.Late || s.taken < 1 }
 
 func byAge(a, b *File) int { return cmp.Compare(a.log.Age(), b.log.Age()) }
 
@@ -362,49 +371,27 @@ func (s *Scheduler) hurry(f *File) {
 // survey looks at every dirty file, and ranks those that need work.
 func (s *Scheduler) survey() {
 	now := s.loop.Now()
-	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares, &s.Cache.queue, &s.standbys}
+	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares, &s.standbys}
 	for _, q := range queues {
 		clear(*q)
 		*q = (*q)[:0]
 	}
-	s.stuck, s.Cache.dirtyBytes, s.Cache.dirtyHot, s.unready = nil, 0, 0, 0
+	s.stuck, s.unready = nil, 0
+	s.Cache.beginSurvey()
 	var owed int64
 	s.dirty.Each(func(f *File) { owed = max(owed, s.inspect(f)) })
 	s.log.SetOwed(owed)
 	s.pass.plan()
 	s.folder.survey()
-	s.Cache.share()
 	for _, q := range queues {
 		q.sort()
 	}
-	s.planCycle()
-	s.planGrowth(owed)
-	pause := loop.Tick * time.Duration(s.dirty.Len()/surveyRate)
+	s.plan(owed)
+	pause := loop.Tick * time.Duration(max(s.dirty.Len()/surveyRate, min(s.dirty.Len()/calmSurveyRate, 2)))
 	if s.Patience() > 0 && s.unready+len(s.replays)+len(s.reliefs) == 0 {
 		pause = max(pause, min(loop.Tick*time.Duration(s.dirty.Len()/calmSurveyRate), time.Second))
 	}
 	s.surveyAt = now + pause
-}
-
-// planCycle finds out whether the oldest file must begin now, for each to be done before it is due.
-func (s *Scheduler) planCycle() {
-	s.total = 0
-	for _, c := range s.checkpoints {
-		s.total += c.file.cost()
-	}
-	var work float64
-	s.overdraft = math.Inf(-1)
-	for _, c := range slices.Backward(s.checkpoints) {
-		work += s.share(c.file)
-		s.overdraft = max(s.overdraft, c.score+work-float64(s.log.Cycle()))
-	}
-}
-
-// share is how far the log may grow while a file is checkpointed, at the highest pace. A few files
-// need not begin long before they are due.
-func (s *Scheduler) share(f *File) float64 {
-	const fewFiles = 16
-	return float64(s.log.Cycle()) / hurry * min(f.cost()/s.total, 1.0/fewFiles)
 }
 
 // inspect does for a dirty file what needs no I/O, and queues it for the rest. It returns the age
@@ -415,8 +402,9 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 		s.checkStore(f)
 	}
 	f.Space.settle()
-	s.Cache.dirtyBytes, s.Cache.dirtyHot = s.Cache.dirtyBytes+f.size, s.Cache.dirtyHot+f.unfolded
-	if f.running() && (f.state == recovering || s.Cache.isCold(f)) {
+	f.reviewStandby()
+	s.Cache.count(f)
+	if f.running() && f.state == recovering {
 		s.unready++
 	}
 	age, idle := f.log.Age(), f.idleFor() > closeAfter
@@ -439,7 +427,7 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 		if f.job == noJob && (idle || inTheWay || s.loop.Draining()) {
 			s.rest(f, idle)
 		}
-	case f.workable():
+	case f.workable() && !f.awaitsRepair():
 		s.enqueue(f, age, idle)
 	}
 	if f.owesCheckpoint() && f.failures == 0 && (f.outOfSpaceAt == 0 || s.awaitsRoom(f)) {
@@ -479,11 +467,8 @@ func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	if f.wantsReplay() {
 		s.replays = append(s.replays, candidate{f, float64(s.replayRank(f))})
 	}
-	if s.Cache.wantsWarming(f) {
-		s.Cache.queue = append(s.Cache.queue, candidate{f, float64(f.pending)})
-	}
-	if s.wantsStandby(f) {
-		s.standbys = append(s.standbys, candidate{f, float64(f.pending - f.stoodBy)})
+	if f.wantsStandby() {
+		s.standbys = append(s.standbys, candidate{f, f.standbyRank()})
 	}
 	if f.wantsRelief() {
 		s.reliefs = append(s.reliefs, candidate{f, f.reliefRank()})
@@ -525,13 +510,13 @@ func (s *Scheduler) startJobs() {
 		// Only a shortage of memory that would soon refuse writes comes first.
 		started = s.log.Tight() && !s.Tight() && s.startDue(limit) || started
 		// One place is left for replays, since checkpoints wait for the disk.
-		if s.jobs[checkpointJob] < limit-1 && s.mayRelieve() {
+		if s.checkpointing() < limit-1 && s.mayRelieve() {
 			if f := s.next(&s.reliefs, limit, (*File).wantsRelief); f != nil {
 				f.checkpoint()
 				started = true
 			}
 		}
-		started = s.startDue(limit) || s.Cache.startWarming(limit) || s.startStandby(limit) || s.startSpare(limit) || started
+		started = s.startDue(limit) || s.startStandby() || s.startSpare(limit) || started
 		if n := len(s.replays); n == 0 || !s.mayReplay(s.replays[n-1].file) {
 			continue
 		}
@@ -546,16 +531,14 @@ func (s *Scheduler) startJobs() {
 // memory to free come up again and again, and must not keep the oldest from ever having theirs.
 func (s *Scheduler) mayRelieve() bool {
 	n := len(s.reliefs)
-	return !s.forecast.late || !s.logFirst() || len(s.checkpoints) == 0 ||
+	return !s.pace.LogFirst(&s.memory) || len(s.checkpoints) == 0 ||
 		n > 0 && math.IsInf(s.reliefs[n-1].score, 1)
 }
 
 // next pops the most pressing candidate that still wants the job, while fewer than limit run.
 func (s *Scheduler) next(q *queue, limit int, wants func(*File) bool) *File {
-	for len(*q) > 0 && s.working() < limit {
-		f := (*q)[len(*q)-1].file
-		(*q)[len(*q)-1].file = nil // or it would keep all of a replica that has become dormant
-		if *q = (*q)[:len(*q)-1]; f.workable() && wants(f) {
+	for len(*q) > 0 && s.working()-s.jobs[standbyJob]-s.jobs[sweepJob] < limit {
+		if f := q.pop(); f.workable() && wants(f) {
 			return f
 		}
 	}
@@ -564,12 +547,12 @@ func (s *Scheduler) next(q *queue, limit int, wants func(*File) bool) *File {
 
 // startDue starts the checkpoint of the oldest file, if the log needs that.
 func (s *Scheduler) startDue(limit int) bool {
-	if s.jobs[checkpointJob] >= limit-1 || s.overdraft < 0 && !s.rushing() && !s.forecast.late {
+	if s.checkpointing() >= limit-1 || s.pace.Begin <= 0 && !s.rushing() && !s.pace.Late {
 		return false
 	}
 	f := s.next(&s.checkpoints, limit, (*File).mayCheckpoint)
 	if f != nil {
-		s.overdraft -= s.share(f)
+		s.pace.Begin--
 		f.checkpoint()
 	}
 	return f != nil
@@ -583,8 +566,8 @@ func (s *Scheduler) piledUp() bool {
 // startSpare starts one that nothing needs yet.
 func (s *Scheduler) startSpare(limit int) bool {
 	leisurely := s.load.Writing() && !s.piledUp()
-	if s.jobs[checkpointJob] >= limit-1 ||
-		leisurely && (s.jobs[checkpointJob]+s.jobs[foldJob] > 0 || s.loop.Now() < s.spareAt) {
+	if s.checkpointing() >= limit-1 ||
+		leisurely && (s.checkpointing()+s.jobs[foldJob] > 0 || s.loop.Now() < s.spareAt) {
 		return false
 	}
 	f := s.next(&s.spares, limit, (*File).mayCheckpoint)
@@ -614,7 +597,7 @@ func (s *Scheduler) mayReplay(f *File) bool {
 }
 
 func (s *Scheduler) earnReplay() {
-	s.load.Earn(&s.replayPace, replayRate*float64(s.limits.Chunk), s.load.Usage())
+	s.load.Earn(&s.replayPace, rate.AtLeast(replayRate*float64(s.limits.Chunk)), s.load.Usage())
 }
 
 // replayRank orders replays: first to free the log, then those that clients may want, then by age.
@@ -649,53 +632,6 @@ func (s *Scheduler) spillNext() {
 			claim.Release()
 		}
 	}
-}
-
-// What follows is how the scheduler sees one file.
-
-func (f *File) behind() bool           { return f.fed < f.log.Applied() }
-func (f *File) changedSinceBase() bool { return f.lastDelta > f.log.Base() }
-func (f *File) tooLarge() bool         { return f.pending > 0 && f.s.memory.tooLarge(f.footprint) }
-
-func (f *File) idleFor() time.Duration {
-	return f.s.loop.Since(max(f.usedAt, f.owner.ActiveAt()))
-}
-
-func (f *File) workable() bool {
-	return f.job == noJob && f.fedOn() && f.running() && f.s.loop.Now() >= f.retryAt
-}
-
-func (f *File) owesCheckpoint() bool {
-	return f.fedOn() && f.running() && (f.changedSinceBase() || f.behind())
-}
-
-func (f *File) wantsReplay() bool {
-	return f.recovered() || f.behind() && f.mayFeed() && !f.tooLarge()
-}
-
-// wantsRelief reports whether a checkpoint should not wait for its turn.
-func (f *File) wantsRelief() bool {
-	pressed := f.tooLarge() || f.pending > 0 && (f.s.memory.pressed() || f.store.OwesMemory())
-	return (f.probed() || f.failures > 0 || pressed) && f.mayCheckpoint()
-}
-
-// reliefRank orders those. With the least work for the disk in all, each file is checkpointed when
-// the memory that it has taken, times how long for, is the same multiple of its checkpoint's cost.
-func (f *File) reliefRank() float64 {
-	if f.probed() || f.failures > 0 || f.tooLarge() || f.store != nil && f.store.OwesMemory() {
-		return math.Inf(1)
-	}
-	return float64(f.footprint) * float64(f.log.Age()) / f.cost()
-}
-
-// cost is about the bytes that a checkpoint would read and write. A leader has the changed pages in
-// memory. A follower reads them from its hot file, or until it has one from all over name.db.
-func (f *File) cost() float64 {
-	if f.owner.Role() == Leader {
-		return float64(fixedCost + max(f.unfolded, f.footprint-f.pending))
-	}
-	const hotShare, readPerPending = 4, 64
-	return float64(fixedCost + 2*f.unfolded + min(max(f.size-hotShare*f.unfolded, 0), readPerPending*f.pending))
 }
 
 // Close frees the memory that belongs to no one file. The process may go on, with another engine.

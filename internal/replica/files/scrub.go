@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/load"
+	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -15,8 +17,9 @@ import (
 // and an idle node takes the steps when it is awake for its pings.
 
 const (
-	// scrubRate is in bytes a second, and a step counts as at least minScrubbed.
-	scrubRate, minScrubbed = 2 << 20, 256 << 10
+	// It reads scrubRate bytes a second, or as much more as the node can spare to end a pass within scrubWithin.
+	// A step counts as at least minScrubbed.
+	scrubRate, scrubWithin, minScrubbed = 2 << 20, 12 * time.Hour, 256 << 10
 	// A pass begins once in scrubShare times as long as the last one took, within these bounds. The first
 	// begins at firstScrub, when the node has done what a start asks of it.
 	scrubShare                   = 10
@@ -38,7 +41,17 @@ type scrubber struct {
 	// dormant are the groups whose files follow those.
 	dormant []uint64
 
+	// The pass is over so many files, of which it has begun some that have so many bytes.
+	files, begun, bytes int64
+
 	beganAt, stepAt time.Duration
+	pace            rate.Pace
+}
+
+// bounds go by the files so far, which are a random sample.
+func (sc *scrubber) bounds() rate.Bounds {
+	all := float64(sc.bytes) / float64(max(sc.begun, 1)) * float64(sc.files)
+	return rate.Bounds{Least: scrubRate, Most: all / scrubWithin.Seconds()}
 }
 
 func (sc *scrubber) nextFile() {
@@ -49,8 +62,9 @@ func (sc *scrubber) nextFile() {
 // next takes a step, if one is due and no other work on files is pressing.
 func (sc *scrubber) next() {
 	now := sc.s.loop.Now()
-	if now < sc.stepAt || sc.s.jobs[scrubJob] > 0 || sc.s.working() >= backgroundJobs ||
-		sc.s.hurried.Len() > 0 || sc.s.rushing() || sc.s.memory.impatient() || sc.s.log.Patience() == 0 {
+	sc.pace.Earn(now, sc.bounds(), load.Spare(sc.s.load.Usage()))
+	if now < sc.stepAt || !sc.pace.HasCredit() || sc.s.jobs[scrubJob] > 0 || sc.s.working() >= backgroundJobs ||
+		sc.s.hurried.Len() > 0 || sc.s.rushing() || sc.s.memory.Impatient() || sc.s.log.Patience() == 0 {
 		return
 	}
 	if sc.left == nil && sc.dormant == nil {
@@ -62,6 +76,7 @@ func (sc *scrubber) next() {
 			sc.s.loop.Rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
 			sc.dormant = groups
 		}
+		sc.files, sc.begun, sc.bytes = int64(len(sc.left)+len(sc.dormant)), 0, 0
 	}
 	for ; ; sc.nextFile() {
 		if sc.s.Dormant.loadSome(&sc.dormant, &sc.left, 1); len(sc.left) == 0 {
@@ -144,7 +159,10 @@ func (sc *scrubber) scrub(f *File) {
 			}
 			return
 		}
-		sc.stepAt = sc.s.loop.Now() + time.Duration(max(read, minScrubbed))*time.Second/scrubRate
+		if sc.stepAt = 0; offset == 0 {
+			sc.begun, sc.bytes = sc.begun+1, sc.bytes+f.version.Size
+		}
+		sc.pace.Pay(int(max(read, minScrubbed)))
 		if sc.offset, sc.failures = offset+read, 0; last {
 			sc.nextFile()
 		}

@@ -154,6 +154,9 @@ func (b *Ledger) Level() Level { return Level(b.level.Load()) }
 // Full reports whether tenants' databases may not grow.
 func (b *Ledger) Full() bool { return b.Level() >= Full }
 
+// NearlyExhausted reports whether writes in place have less than an eighth of the reserve left.
+func (b *Ledger) NearlyExhausted() bool { return b.Room(InPlace) < b.reserve/8 }
+
 // Spare returns the room that [Ledger.Review] last found for temporary files. They come and go faster
 // than the disk is measured, so that is half of what entries could take. Reads must work on a full disk
 // too, so it is never less than a quarter of what is left for the cluster's own databases.

@@ -19,16 +19,26 @@ import (
 //
 // See journal/decisions/changing-tables.md.
 
-// rebuildPrefix starts the name of a copy that is certain to take its table's place.
-const rebuildPrefix = "__new_"
+// These start the name of a copy that is certain to take its table's place: drizzle-kit's, and Alembic's.
+const rebuildPrefix, alembicPrefix = "__new_", "_alembic_tmp_"
+
+// successorOf returns the name of such a copy, or "" if there is none.
+func (c DB) successorOf(table string) (string, error) {
+	for _, name := range []string{rebuildPrefix + table, alembicPrefix + table} {
+		if exists, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, name); exists || err != nil {
+			return name, err
+		}
+	}
+	return "", nil
+}
 
 // GuardDrop fails, or sets the connection up so that the drop changes only what it may.
 // chosen says that such a migration has asked for foreign keys.
 func (c DB) GuardDrop(table string, chosen bool) (restore func(), _ error) {
-	switch rebuilt, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, rebuildPrefix+table); {
+	switch successor, err := c.successorOf(table); {
 	case err != nil:
 		return nil, err
-	case rebuilt:
+	case successor != "":
 		return c.SetOption(EnforceForeignKeys, false), nil
 	}
 	var copied string
@@ -52,8 +62,7 @@ func (c DB) GuardDrop(table string, chosen bool) (restore func(), _ error) {
 const wouldCascade = "dropping %[1]s would %[2]s the rows of %[3]s that refer to it. To keep them " +
 	"in a rebuild, leave the old table its name and call the new one " + rebuildPrefix + "NAME, or " +
 	"send the whole rebuild in one call, with PRAGMA foreign_keys = OFF ahead of any BEGIN and ON at its end (in Knex, " +
-	"give the migration transaction: false). To let them go, run DELETE FROM %[1]s first: " +
-	"see Upgrade steps in CHANGELOG.md"
+	"give the migration transaction: false). To let them go, run DELETE FROM %[1]s first"
 
 // checkDrop fails if dropping a table would delete or change another's rows. With a virtual table
 // go those that hold its data.

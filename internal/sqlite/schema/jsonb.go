@@ -66,7 +66,7 @@ func (t indexedTable) editorUnderExtraction(sql string) string {
 	return ""
 }
 
-// checkEditedJSON is for new indexes and keys. Those that exist work here, and Export sees to them.
+// checkEditedJSON is for new indexes and keys. For those that exist, see edited.go.
 func checkEditedJSON(table string, indexesAndKeys []string) error {
 	if !strings.Contains(sqltext.Upper(table+strings.Join(indexesAndKeys, "")), "JSONB_EXTRACT") {
 		return nil

@@ -109,7 +109,6 @@ func UnaskedAction(key string) error {
 
 // A program is what EXPLAIN shows of a statement.
 type program struct {
-	length  int
 	calls   int     // of triggers and actions
 	roots   []int64 // of the tables and indexes that it opens
 	removes bool    // a row, or an entry of an index, as any change to a parent's key does
@@ -118,7 +117,7 @@ type program struct {
 func (c DB) explain(sql string, foreignKeys bool) (p program, err error) {
 	defer c.SetOption(EnforceForeignKeys, foreignKeys)()
 	err = c.Query("EXPLAIN "+sql, func(row result.Row) {
-		switch p.length++; string(row.Column(1).Bytes) {
+		switch string(row.Column(1).Bytes) {
 		case "OpenRead", "OpenWrite", "ReopenIdx":
 			p.roots = append(p.roots, row.Column(3).Int)
 		case "Program":
@@ -157,13 +156,6 @@ func (c DB) MaySetOffAction(sql string) (bool, error) {
 		}
 	}
 	return false, err
-}
-
-// IgnoresKeys reports whether a statement certainly does the same with foreign keys on and off: they only add to a program.
-func (c DB) IgnoresKeys(sql string) bool {
-	with, broken := c.explain(sql, true)
-	without, err := c.explain(sql, false)
-	return broken == nil && err == nil && with.length == without.length
 }
 
 // Violations are the rows that lack their parent.

@@ -18,11 +18,15 @@ type Recheck struct {
 	// Between is like All for two rowids and those between them. It is empty if none can be named.
 	Between string
 	// One is like All for one row of a table WITHOUT ROWID, and Key has the numbers of the columns that it takes.
-	One     string
-	Key     []int
-	Failure *result.Error
-	inputs  map[string]bool // see inputsOf
+	One      string
+	Key      []int
+	Failure  *result.Error
+	inputs   map[string]bool // see inputsOf
+	keyNames []string
 }
+
+// IsInKey reports whether a column, named as the authorizer does, is one of Key.
+func (r *Recheck) IsInKey(column string) bool { return slices.Contains(r.keyNames, column) }
 
 // DependsOn reports whether an UPDATE of a column, named as the authorizer does, can make a row break them.
 func (r *Recheck) DependsOn(column string) bool {
@@ -53,12 +57,11 @@ func inputsOf(expression string, generated indexedTable, columns []column) map[s
 	return inputs
 }
 
-// Recheck returns nil for a table that needs none.
-func (c DB) Recheck(name string) (*Recheck, error) {
-	table, _, err := c.tableWithIndexes(name)
+// recheck returns nil for a table that needs none.
+func (c DB) recheck(table Object) (*Recheck, error) {
 	checks := checksOf(table.SQL)
-	if err != nil || len(checks) == 0 || generatedColumns(table.SQL).check(checks, nil) == nil {
-		return nil, err
+	if len(checks) == 0 || generatedColumns(table.SQL).check(checks, nil) == nil {
+		return nil, nil
 	}
 	columns, err := c.columns(table.Name)
 	if err != nil {
@@ -82,6 +85,7 @@ func (c DB) Recheck(name string) (*Recheck, error) {
 		for i, column := range columns {
 			if column.keyPosition > 0 {
 				r.One, r.Key = r.One+" AND "+sqltext.Quoted(column.name)+" = ?", append(r.Key, i)
+				r.keyNames = append(r.keyNames, column.name)
 			}
 		}
 	}

@@ -22,7 +22,7 @@ func ParseRemoval(sql []byte) (r Removal) {
 	if !deletes && (w.Take("INSERT") && !w.Take("OR") || !w.Take("REPLACE") || !w.Take("INTO")) {
 		return r
 	}
-	if r.Table = tableOf(&w); w.Take("AS") {
+	if r.Table = w.Table(); w.Take("AS") {
 		w.Next()
 	}
 	// Prisma's way to say that there is no condition.
@@ -32,7 +32,7 @@ func ParseRemoval(sql []byte) (r Removal) {
 	r.All = deletes && (w.Ended() || w.Take("RETURNING"))
 	for !w.Ended() && len(r.Sources) < maxSources {
 		if w.Take("FROM") {
-			r.Sources = append(r.Sources, tableOf(&w))
+			r.Sources = append(r.Sources, w.Table())
 		} else {
 			w.Next()
 		}
@@ -41,15 +41,6 @@ func ParseRemoval(sql []byte) (r Removal) {
 }
 
 const maxSources = 8
-
-// tableOf reads [schema.]name.
-func tableOf(w *sqltext.Words) string {
-	name := w.Name()
-	if w.TakeByte('.') {
-		return w.Name()
-	}
-	return name
-}
 
 // A Stake is the rows that a foreign key would delete or change if their parents went.
 type Stake struct {
@@ -95,8 +86,8 @@ func (c DB) Kept(s Stake) bool {
 
 // keysAreOn ends the refusals for a client that may take foreign keys to be off.
 const keysAreOn = ", since PRAGMA foreign_keys = OFF has no effect inside a transaction, after its stream has ended, or if " +
-	"refused. To keep the children, send it in the same call, ahead of any BEGIN. To let them go, send PRAGMA foreign_keys = ON " +
-	"first: see Upgrade steps in CHANGELOG.md"
+	"refused. To keep the children, send it in the same script, ahead of any BEGIN, and ON at the end. To let them go, send PRAGMA foreign_keys = ON " +
+	"first"
 
 // Loss is the error for emptying the parent.
 func (s Stake) Loss() *result.Error {

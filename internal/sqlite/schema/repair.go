@@ -150,6 +150,9 @@ func affinityOf(declType string) affinity {
 	return numericAffinity
 }
 
+// HasRealAffinity reports whether a column of this declared type makes its integers reals.
+func HasRealAffinity(declType string) bool { return affinityOf(declType) == realAffinity }
+
 // repairTable rebuilds a table's indexes if one disagrees with its rows. It then writes anew the
 // rows that any UPDATE would change, which would not tell the indexes unless it named every column.
 func repairTable(c DB, table Object, indexes []Object) (changed bool, _ error) {

@@ -28,12 +28,20 @@ const (
 	Blindly                // every statement may have written it
 )
 
-// Watch says how a table must be watched. A probe takes a rowid, and returns a row if the number is there.
-func (c DB) Watch(name string) (_ Watch, probe string, _ error) {
+// Watch says how a table must be watched, and rechecked if that is not nil. A probe takes a rowid, and returns a row if
+// the number is there.
+func (c DB) Watch(name string) (how Watch, probe string, recheck *Recheck, err error) {
 	table, indexes, err := c.tableWithIndexes(name)
-	if err != nil {
-		return Unwatched, "", err
+	if err == nil {
+		recheck, err = c.recheck(table)
 	}
+	if err == nil {
+		how, probe, err = c.watch(table, indexes)
+	}
+	return how, probe, recheck, err
+}
+
+func (c DB) watch(table Object, indexes []Object) (_ Watch, probe string, _ error) {
 	inputs, err := c.numericInputs(table, indexes)
 	if len(inputs) == 0 {
 		return Unwatched, "", err

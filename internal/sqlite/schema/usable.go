@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,8 +12,14 @@ import (
 
 // CheckUsable fails if a table or a view needs a function, a collation, a module or a tokenizer that
 // only the application which made the file has. SQLite finds that out only when it compiles a
-// statement that needs it. The error names the first few.
+// statement that needs it. The error names the first few. It also fails for an index of edited.go.
 func CheckUsable(c DB) error {
+	edited, err := c.editedIndexes()
+	if err != nil {
+		return err
+	} else if len(edited) > 0 {
+		return edited[slices.Min(slices.Collect(maps.Keys(edited)))]
+	}
 	objects, err := c.Objects()
 	if err != nil {
 		return err

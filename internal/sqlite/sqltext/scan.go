@@ -121,6 +121,15 @@ func (w *Words) Name() string {
 	return token
 }
 
+// Table passes over [schema.]name, and returns the name.
+func (w *Words) Table() string {
+	name := w.Name()
+	if w.TakeByte('.') {
+		return w.Name()
+	}
+	return name
+}
+
 // Ended reports whether the statement has.
 func (w Words) Ended() bool { return len(w) == 0 || w[0] == ';' || w[0] == 0 }
 

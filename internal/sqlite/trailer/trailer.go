@@ -90,8 +90,7 @@ func (h *header) trailer(sum hash.Hash) []byte {
 
 // Append returns the export of a database file, and its size. A file that SQLite would read to its
 // end, as one last written before version 3.7, stays as it is.
-// With announced, the header gets the mark.
-func Append(file io.Reader, size int64, announced bool) (io.Reader, int64, error) {
+func Append(file io.Reader, size int64) (io.Reader, int64, error) {
 	buffered := bufio.NewReader(file)
 	var h header
 	start, err := buffered.Peek(len(h))
@@ -101,9 +100,7 @@ func Append(file io.Reader, size int64, announced bool) (io.Reader, int64, error
 	if copy(h[:], start); h.size() == 0 || h.size() > size {
 		return buffered, size, nil
 	}
-	if announced {
-		start[markOffset] = mark // in the buffer, from which it is then read
-	}
+	start[markOffset] = mark // in the buffer, from which it is then read
 	sum := sha256.New()
 	last := &lastPage{make: func() []byte { return h.trailer(sum) }}
 	body := io.TeeReader(&exactly{buffered, h.size()}, sum)

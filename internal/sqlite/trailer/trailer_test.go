@@ -2,11 +2,13 @@ package trailer
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -30,13 +32,28 @@ func stock(t *testing.T, file []byte, sql string) (_ []byte, output string) {
 	return must(os.ReadFile(path)), strings.TrimSpace(string(out))
 }
 
-func export(t *testing.T, file []byte) []byte {
-	r, size, err := Append(bytes.NewReader(file), int64(len(file)), false)
+// export is that of release 0.1.0, whose header has no mark, so that less shows it to be one.
+func export(file []byte) []byte {
+	var h header
+	copy(h[:], file)
+	sum := sha256.New()
+	sum.Write(file)
+	return slices.Concat(file, h.trailer(sum))
+}
+
+func TestAnExportHasItsStatedSizeAndGivesItsDatabase(t *testing.T) {
+	file, _ := stock(t, nil, books)
+	r, size, err := Append(bytes.NewReader(file), int64(len(file)))
 	exported := must(io.ReadAll(must(r, err)))
 	if int64(len(exported)) != size {
 		t.Fatalf("it has %d bytes, and was to have %d", len(exported), size)
 	}
-	return exported
+	if size, err := check(exported); err != nil || size != int64(len(file)) {
+		t.Fatal(size, err)
+	}
+	if _, err := check(exported[:len(file)]); !errors.Is(err, ErrDamaged) {
+		t.Error("without its last page:", err)
+	}
 }
 
 func check(file []byte) (int64, error) { return Check(bytes.NewReader(file), int64(len(file))) }
@@ -45,7 +62,13 @@ const books = "CREATE TABLE t (memo); INSERT INTO t VALUES ('pay 100')"
 
 func TestNoChangedByteOfAnExportGivesAnotherDatabase(t *testing.T) {
 	file, _ := stock(t, nil, "PRAGMA page_size = 512;"+books)
-	exported := export(t, file)
+	today, _, err := Append(bytes.NewReader(file), int64(len(file)))
+	for _, exported := range [][]byte{export(file), must(io.ReadAll(must(today, err)))} {
+		changeEachByte(t, exported, exported[:len(file)])
+	}
+}
+
+func changeEachByte(t *testing.T, exported, file []byte) {
 	if size, err := check(exported); err != nil || !bytes.Equal(exported[:size], file) {
 		t.Fatal(size, err)
 	}
@@ -63,14 +86,14 @@ func TestNoChangedByteOfAnExportGivesAnotherDatabase(t *testing.T) {
 
 func TestAnExportThatIsCutOrAddedToIsDamaged(t *testing.T) {
 	file, _ := stock(t, nil, "PRAGMA page_size = 512;"+books)
-	damaged := bytes.Replace(export(t, file), []byte("pay 100"), []byte("pay 900"), 1)
+	damaged := bytes.Replace(export(file), []byte("pay 100"), []byte("pay 900"), 1)
 	longer := append(damaged, make([]byte, 2048)...)
 	for size := len(file) + 1; size <= len(longer); size++ {
 		if _, err := check(longer[:size]); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("with %d bytes after the database: %v", size-len(file), err)
 		}
 	}
-	if _, err := check(bytes.Repeat(export(t, file), 2)); !errors.Is(err, ErrDamaged) {
+	if _, err := check(bytes.Repeat(export(file), 2)); !errors.Is(err, ErrDamaged) {
 		t.Error("exported twice into one file:", err)
 	}
 }
@@ -86,7 +109,7 @@ func TestSQLiteReadsAndEditsAnExport(t *testing.T) {
 			"BEGIN; INSERT INTO t VALUES (zeroblob(20000000)); ROLLBACK",
 			"PRAGMA secure_delete = OFF; BEGIN; CREATE TABLE u (a); DROP TABLE u; COMMIT",
 		} {
-			edited, _ := stock(t, export(t, file), edit)
+			edited, _ := stock(t, export(file), edit)
 			size, err := check(edited)
 			if err != nil {
 				t.Errorf("%s%s: %v", setup, edit, err)
@@ -112,7 +135,7 @@ func TestAFileFromElsewhereIsNotJudged(t *testing.T) {
 
 func TestAPartOfAFileGetsNoChecksum(t *testing.T) {
 	file, _ := stock(t, nil, books)
-	r, _, err := Append(bytes.NewReader(file[:5000]), int64(len(file)), false)
+	r, _, err := Append(bytes.NewReader(file[:5000]), int64(len(file)))
 	if _, err := io.ReadAll(must(r, err)); err == nil {
 		t.Error("it was exported")
 	}

@@ -21,6 +21,12 @@ export async function createDatabase(scheme = "http") {
   return { name, url, authToken: await token(name) };
 }
 
+/** Returns what a reader of it connects with. @param {string} name */
+export async function turnFeedOn(name) {
+  await call("PUT", `${proxy}/v1/databases/${name}/feed`);
+  return { url: `${proxy}/db/${name}/`, authToken: adminToken };
+}
+
 export const token = (name, { readOnly = false } = {}) =>
   call("POST", `${control}/token/${name}?read-only=${readOnly}`);
 export const killLeader = (name) => call("POST", `${control}/kill-leader/${name}`);

@@ -101,11 +101,26 @@ for (const scheme of ["http", "ws"]) {
     test("nothing cascades after a script that turned foreign keys off for later calls", async (t) => {
       const { db, value } = await open(t);
       await db.migrate([...posting("a"), "CREATE TABLE notes (entry REFERENCES entries ON DELETE CASCADE)", "INSERT INTO notes VALUES (1)"]);
-      await db.executeMultiple("PRAGMA foreign_keys = OFF; CREATE TABLE copy (ref); INSERT INTO copy SELECT ref FROM entries");
+      const script = "PRAGMA foreign_keys = OFF; CREATE TABLE copy (ref); INSERT INTO copy SELECT ref FROM entries;";
+      await assert.rejects(db.executeMultiple(script), /end it with PRAGMA foreign_keys = ON/);
       await assert.rejects(db.execute("DELETE FROM entries WHERE id = 1"), /foreign_keys = ON/);
-      await db.execute("PRAGMA foreign_keys = ON");
+      await db.executeMultiple(`${script} PRAGMA foreign_keys = ON`);
       await db.execute("DELETE FROM entries WHERE id = 1");
       assert.equal(await value("SELECT count(*) FROM notes"), 0);
+    });
+
+    test("a counter that ended with its stream is an error, not 0", async (t) => {
+      const { db } = await open(t);
+      const [entry, id] = ["INSERT INTO entries VALUES (17, 'a')", "SELECT last_insert_rowid() AS id"];
+      assert.equal(Number((await db.batch([entry, id], "write"))[1].rows[0].id), 17);
+      for (const sql of [id, "SELECT changes()", "INSERT INTO entries (ref) VALUES (last_insert_rowid())"]) {
+        await assert.rejects(db.execute(sql), /RETURNING/);
+        await assert.rejects(db.batch([sql], "write"), /RETURNING/);
+        const tx = await db.transaction("write");
+        await tx.execute("SELECT 1");
+        await assert.rejects(tx.execute(sql), /RETURNING/);
+        await tx.rollback();
+      }
     });
 
     test("tokens and read mode are enforced", async (t) => {

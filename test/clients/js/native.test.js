@@ -56,6 +56,7 @@ test("a transaction that may write is refused unless it is whole, or the URL ask
     () => post(db, "refused"),
     () => db.exec(`${add("refused")}; BEGIN IMMEDIATE`),
     () => db.prepare("BEGIN").all(),
+    () => db.exec("BEGIN TRANSACTION READONLY"),
     () => db.prepare("SAVEPOINT s").get(),
   ]) {
     assert.throws(begin, /transactions=yes/);
@@ -63,11 +64,14 @@ test("a transaction that may write is refused unless it is whole, or the URL ask
   }
   db.exec(add("alone"));
   db.exec(`BEGIN; ${add("whole")}; COMMIT`);
-  db.exec("BEGIN TRANSACTION READONLY");
   assert.deepEqual(db.prepare("SELECT ref FROM entries").all(), [{ ref: "alone" }, { ref: "whole" }]);
-  db.exec("COMMIT");
-  const reader = new Database(`${process.env.FLOTILLA_URL}/db/${name}/`, { authToken: await cluster.token(name, { readOnly: true }) });
-  assert.equal(reader.transaction(() => reader.prepare("SELECT ref FROM entries").all().length)(), 2);
+  const authToken = await cluster.token(name, { readOnly: true });
+  const report = (query = "") => {
+    const reader = new Database(`${process.env.FLOTILLA_URL}/db/${name}/${query}`, { authToken });
+    return reader.transaction(() => reader.prepare("SELECT ref FROM entries").all().length)();
+  };
+  assert.throws(report, /transactions=yes/);
+  assert.equal(report("?transactions=yes"), 2);
 });
 
 test("postings that are sent whole survive the death of their leader", async (t) => {
@@ -115,4 +119,19 @@ test("a COMMIT in doubt can be sent again, and a ROLLBACK in doubt ends the tran
     while (asks && /OUTCOME_UNKNOWN/.test(answer)) answer = told("COMMIT");
     if (asks) assert.match(answer, /^ok|NOT_APPLIED/);
   }
+});
+
+test("a dump loads, and nothing then cascades unasked", async () => {
+  const { url, authToken } = await cluster.createDatabase();
+  const db = new Database(url, { authToken });
+  db.exec(`PRAGMA foreign_keys=OFF;
+    BEGIN TRANSACTION;
+    CREATE TABLE notes (entry REFERENCES entries ON DELETE CASCADE);
+    INSERT INTO notes VALUES(1);
+    CREATE TABLE entries (id INTEGER PRIMARY KEY);
+    INSERT INTO entries VALUES(1);
+    COMMIT;`);
+  assert.throws(() => db.exec("DELETE FROM entries"), /foreign_keys = ON/);
+  assert.throws(() => db.exec("PRAGMA foreign_keys = OFF; BEGIN; DELETE FROM notes; COMMIT"), /leaves foreign keys off/);
+  assert.deepEqual(db.prepare("SELECT * FROM notes").all(), [{ entry: 1 }]);
 });

@@ -1,7 +1,6 @@
-// The procedures under "Retrying" in docs/clients.md. examples/ledger tests the one with keys.
+// The procedures under "Retrying" in docs/other-clients.md, with stock clients.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -9,11 +8,43 @@ import { createClient } from "@libsql/client";
 import { openWs } from "@libsql/hrana-client";
 import * as cluster from "./cluster.js";
 
-const guide = readFileSync("../../../docs/clients.md", "utf8");
-const fromGuide = (name) =>
-  new Function(`return ${guide.match(new RegExp(`^async function ${name}.*?^}$`, "ms"))[0]}`)();
-const postOnce = fromGuide("postOnce");
-const hasCommitted = fromGuide("hasCommitted");
+// write(tx) must add the entry with this ref.
+async function postOnce(db, ref, write) {
+  const deadline = Date.now() + 60_000;
+  for (let pause = 20; ; pause = Math.min(2 * pause, 2000)) {
+    let tx, posted = "maybe";
+    try {
+      tx = await db.transaction("write");
+      const found = await tx.execute({ sql: "SELECT 1 FROM entries WHERE ref = ?", args: [ref] });
+      if (found.rows.length > 0) return;
+      posted = "no";
+      await write(tx);
+      posted = "maybe";
+      return await tx.commit();
+    } catch (error) {
+      const transient = ["NOT_APPLIED", "OUTCOME_UNKNOWN"].includes(error.code);
+      if (error.code === "SQLITE_CONSTRAINT" || (posted === "no" && !transient)) throw error;
+      if (Date.now() > deadline) throw new Error("the outcome is unknown", { cause: error });
+    } finally {
+      tx?.close();
+    }
+    await new Promise((resolve) => setTimeout(resolve, pause));
+  }
+}
+
+// unanswered are the statements of the call that ended in COMMIT. run(sql) sends one with the last
+// baton, and gives "ok" or its error's code.
+async function hasCommitted(run, unanswered) {
+  const question = unanswered.length === 1 ? "COMMIT" : "ROLLBACK";
+  for (let tries = 0; tries < 300; tries++) {
+    const answer = await run(question).catch(() => "OUTCOME_UNKNOWN");
+    if (answer === "ok") return question === "COMMIT";
+    if (answer === "TRANSACTION_COMMITTED") return true;
+    if (answer === "NOT_APPLIED" || answer.startsWith("SQLITE_")) return false;
+    await new Promise((resolve) => setTimeout(resolve, 200));
+  }
+  throw new Error("the outcome is unknown");
+}
 
 async function open(t, scheme) {
   const config = await cluster.createDatabase(scheme);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { connect } from "@tursodatabase/serverless";
+import { createClient } from "@tursodatabase/serverless/compat";
 import * as cluster from "./cluster.js";
 
 test("statements, cursors and transactions", async (t) => {
@@ -51,4 +52,19 @@ test("a lost call and a change of leader", async (t) => {
   await cluster.restartKilled();
   await assert.rejects(db.exec("COMMIT"), /NOT_APPLIED/);
   assert.deepEqual(await db.all("SELECT a FROM t"), []);
+});
+
+test("the compat API neither swaps named arguments nor empties children", async (t) => {
+  const { url, authToken } = await cluster.createDatabase();
+  const db = createClient({ url, authToken });
+  t.after(() => db.close());
+  await db.migrate(["CREATE TABLE p (id INTEGER PRIMARY KEY, name)", "CREATE TABLE c (p REFERENCES p ON DELETE CASCADE)"]);
+  const insert = { sql: "INSERT INTO p VALUES (:id, :name)", args: { name: 7, id: 1 } };
+  await assert.rejects(db.execute(insert), /names of arguments/);
+  await db.batch([insert, "INSERT INTO c VALUES (1)"], "write");
+  const children = async () => (await db.execute("SELECT * FROM c WHERE p IN (?, ?)", [1, 2])).rows.length;
+  await assert.rejects(db.migrate(["DELETE FROM p", "INSERT INTO p VALUES (1, 'cash')"]), /migrate\(\)/);
+  assert.equal(await children(), 1);
+  await db.batch(["DELETE FROM p WHERE id = 1"], "write");
+  assert.equal(await children(), 0);
 });

@@ -32,6 +32,7 @@ func Main(m *testing.M) {
 		}
 	}
 	os.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	os.Setenv("AWS_CONFIG_FILE", os.DevNull)
 	os.Setenv("AWS_ACCESS_KEY_ID", AccessKey)
 	os.Setenv("AWS_SECRET_ACCESS_KEY", SecretKey)
 	os.Exit(m.Run())
@@ -46,6 +47,7 @@ const (
 	Cut        // connections are closed unanswered
 	Hung       // requests get no answer for as long as the fault lasts
 	Full       // uploads are refused, and the rest works
+	Busy       // every request is told to slow down
 )
 
 // A Bucket is served by versitygw until the test ends.
@@ -119,6 +121,11 @@ func (b *Bucket) misbehave(next http.Handler) http.Handler {
 		switch fault, upload := Fault(b.fault.Load()), r.Method == http.MethodPut; {
 		case fault == Cut:
 			panic(http.ErrAbortHandler)
+		case fault == Busy:
+			io.Copy(io.Discard, r.Body)
+			w.WriteHeader(http.StatusServiceUnavailable)
+			io.WriteString(w, "<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message></Error>")
+			return
 		case fault == Full && upload:
 			io.Copy(io.Discard, r.Body)
 			w.WriteHeader(http.StatusInsufficientStorage)

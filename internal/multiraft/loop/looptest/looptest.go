@@ -12,7 +12,19 @@ import (
 var Epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Env is a [loop.Env] that only queues. The zero value is ready.
-type Env struct{ queue []func() }
+type Env struct {
+	// DiskSpare says that the disk's budget has allowance left.
+	DiskSpare bool
+	queue     []func()
+}
+
+// DiskDebt implements [loop.Budgeted].
+func (e *Env) DiskDebt() time.Duration {
+	if e.DiskSpare {
+		return 0
+	}
+	return time.Hour
+}
 
 // Go implements [loop.Env].
 func (e *Env) Go(work, done func()) { e.Post(func() { work(); done() }) }

@@ -150,7 +150,9 @@ func (n *Node) Fail(prefix string, err error) {
 type Replica struct {
 	Membership membership.Config
 	// These are its answers to the file.
-	Acts          files.Role
+	Acts files.Role
+	// Third says that it is not the heir.
+	Third         bool
 	BeingReplaced bool
 	Wanted        bool
 	// OutOfUse is what the file has told it last, and Bug the panic that it has contained.
@@ -223,7 +225,7 @@ func (r *Replica) File() *files.File                  { return r.file }
 func (r *Replica) Config() *membership.Config         { return &r.Membership }
 func (r *Replica) Role() files.Role                   { return r.Acts }
 func (r *Replica) ActiveAt() time.Duration            { return -time.Hour }
-func (r *Replica) Heir() bool                         { return r.Acts == files.Follower }
+func (r *Replica) Heir() bool                         { return r.Acts == files.Follower && !r.Third }
 func (r *Replica) Awaited() bool                      { return r.Wanted }
 func (r *Replica) InUse() bool                        { return false }
 func (r *Replica) Sleep() bool                        { return r.log.Last() == r.log.Base() }
@@ -234,6 +236,8 @@ func (r *Replica) Unusable()                          { r.OutOfUse = true }
 func (r *Replica) Usable()                            { r.OutOfUse = false }
 func (r *Replica) Doubt()                             {}
 func (r *Replica) Release(*raft.RawNode, *pb.Message) {}
+
+func (r *Replica) Synced(uint64) {}
 
 // Contain ends the replica after a panic.
 func (r *Replica) Contain() {

@@ -1,0 +1,263 @@
+package flotilla
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A node that has answered nobody for maxSilence is probed, and left if that takes over
+	// probeTimeout. Together they are about the time in which its databases get other leaders.
+	maxSilence   = 200 * time.Millisecond
+	probeTimeout = 800 * time.Millisecond
+	// Once that probe has taken stallAfter, calls go elsewhere if that risks nothing, to be waiting for the next leader.
+	stallAfter = 100 * time.Millisecond
+
+	// A node that is down is probed again after a quarter of the time that it has been so.
+	minProbePause, maxProbePause = 100 * time.Millisecond, 30 * time.Second
+
+	listLife, listRetry = 5 * time.Minute, 10 * time.Second
+	// A named address that has been unused for so long is probed again, since it may have passed to another program.
+	trustLife = 10 * time.Second
+
+	// clusterHeader tells the nodes of one cluster from whatever else listens at an address that it advertises.
+	clusterHeader = "Flotilla-Cluster"
+)
+
+// A node is an address that calls can go to. A given one may be a load balancer.
+type node struct {
+	url   string
+	given bool
+
+	// Guarded by nodes.mu.
+	downSince time.Time // zero while it is up
+	heard     time.Time // when it last gave a result
+	probed    time.Time // when the last probe ended
+	probing   bool
+	suspected time.Time             // when the probe began, if that is for silence
+	failed    bool                  // it is down since a call got no answer, and not merely unproven
+	attempts  map[*attempt]struct{} // under way; nil unless it is being watched
+}
+
+func (n *node) isStalled() bool {
+	return n.probing && n.heard.Before(n.suspected) && time.Since(n.suspected) >= stallAfter
+}
+
+// nodes knows where the cluster is, and which addresses work from here. An address that the
+// cluster has named is down until a probe has found that cluster there. So a call never waits for
+// one that a firewall hides, nor goes to a stranger that has the same address on this side of a tunnel.
+type nodes struct {
+	http     http.RoundTripper
+	scheme   string // of all, so that no token goes from TLS to plain HTTP
+	given    []*node
+	discover bool
+	// reached says that a node has answered at some time. Until then, failure means a bad address.
+	reached atomic.Bool
+
+	mu       sync.Mutex
+	all      []*node
+	byHost   map[string]*node
+	turn     int
+	nextList time.Time
+	cluster  string // as its list has named it
+}
+
+func newNodes(urls []string, discover bool, transport http.RoundTripper) (*nodes, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("flotilla: no node was given")
+	}
+	s := &nodes{http: transport, discover: discover, byHost: map[string]*node{}}
+	for i, address := range urls {
+		u, err := url.Parse(strings.TrimRight(strings.TrimSpace(address), "/"))
+		switch {
+		case err != nil, u.Host == "", u.Scheme != "http" && u.Scheme != "https":
+			return nil, fmt.Errorf("flotilla: address %d is not like https://HOST:PORT or http://HOST:PORT", i+1)
+		case u.User != nil, u.RawQuery != "", u.Fragment != "", databasePath.MatchString(u.Path):
+			return nil, fmt.Errorf("flotilla: the address of %s must have no user, database or parameters", u.Host)
+		case i > 0 && u.Scheme != s.scheme:
+			return nil, errors.New("flotilla: the addresses must be all https or all http")
+		}
+		n := &node{url: u.String(), given: true}
+		s.scheme, s.given, s.byHost[u.Host] = u.Scheme, append(s.given, n), n
+	}
+	s.all = slices.Clone(s.given)
+	return s, nil
+}
+
+// pick returns the leader, or else the next node that is up, or else the next that was given.
+// It passes over avoid if it can. Both may be nil.
+func (s *nodes) pick(leader, avoid *node) *node {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if leader != nil && leader != avoid && s.isUp(leader) && !leader.isStalled() {
+		return leader
+	}
+	if n := s.nextUp(avoid); n != nil {
+		return n
+	}
+	for _, n := range []*node{leader, avoid} {
+		if n != nil && s.isUp(n) {
+			return n
+		}
+	}
+	return s.given[(slices.Index(s.given, avoid)+1)%len(s.given)]
+}
+
+// nextUp needs mu.
+func (s *nodes) nextUp(avoid *node) *node {
+	for range s.all {
+		s.turn = (s.turn + 1) % len(s.all)
+		if n := s.all[s.turn]; n != avoid && s.isUp(n) && !n.isStalled() {
+			return n
+		}
+	}
+	return nil
+}
+
+// isUp needs mu. It has a node that is down probed, when that is due.
+func (s *nodes) isUp(n *node) bool {
+	if !n.given && time.Since(n.heard) > trustLife && time.Since(n.probed) > trustLife {
+		n.setUp(false)
+	}
+	if n.downSince.IsZero() {
+		return true
+	}
+	if time.Since(n.probed) > min(max(time.Since(n.downSince)/4, minProbePause), maxProbePause) && !n.probing {
+		n.probing = true
+		go s.probe(n)
+	}
+	return false
+}
+
+// probe is called by whoever has set n.probing.
+func (s *nodes) probe(n *node) {
+	began := time.Now()
+	status, cluster, _ := s.get(n.url+"/readyz", "", probeTimeout)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wasSilent := !n.suspected.IsZero()
+	n.probing, n.probed, n.suspected = false, time.Now(), time.Time{}
+	hiddenByBalancer := n.given && status > 0 && status < http.StatusInternalServerError
+	ready := status == http.StatusOK && cluster != "" && cluster == s.cluster
+	n.setUp(ready || hiddenByBalancer || n.heard.After(began))
+	n.failed = n.failed || wasSilent && !n.downSince.IsZero()
+}
+
+func (n *node) setUp(up bool) {
+	if up {
+		n.downSince, n.failed = time.Time{}, false
+	} else if n.downSince.IsZero() {
+		n.downSince = time.Now()
+	}
+}
+
+func (s *nodes) noteFailure(n *node) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n.setUp(false)
+	n.failed = true
+}
+
+func (s *nodes) hasFailed(n *node) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.isUp(n) && n.failed || n.isStalled()
+}
+
+// noteAnswer returns the node at leader, a HOST:PORT, or nil if that is not to be used. served
+// says that n gave a result, which one that is cut off from its peers cannot.
+func (s *nodes) noteAnswer(n *node, served bool, leader string) *node {
+	s.reached.Store(true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if served {
+		n.heard = time.Now()
+		n.setUp(true)
+	}
+	return s.named(n, leader)
+}
+
+// named needs mu. A far node's loopback address is not this machine's.
+func (s *nodes) named(by *node, host string) *node {
+	if n := s.byHost[host]; n != nil || host == "" || !s.discover {
+		return n
+	}
+	n := &node{url: s.scheme + "://" + host, downSince: time.Now()}
+	if u, err := url.Parse(n.url); err != nil || u.Host != host || isLocal(n) && !isLocal(by) {
+		return nil
+	}
+	s.all, s.byHost[host] = append(s.all, n), n
+	return n
+}
+
+func isLocal(n *node) bool {
+	u, _ := url.Parse(n.url) // as it was when the node was made
+	ip := net.ParseIP(u.Hostname())
+	return u.Hostname() == "localhost" || ip.IsLoopback() || ip.IsUnspecified()
+}
+
+// refreshList asks a node for the others now and then, in the background, so that one address is
+// enough to outlive its node.
+func (s *nodes) refreshList(from *node, database, token string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.discover || time.Now().Before(s.nextList) {
+		return
+	}
+	s.nextList = time.Now().Add(listRetry)
+	go func() {
+		var list struct{ Nodes []string }
+		status, cluster, body := s.get(from.url+"/db/"+database+"/nodes", token, listRetry)
+		if status == http.StatusOK && json.Unmarshal(body, &list) == nil {
+			s.setList(from, cluster, list.Nodes)
+		}
+	}()
+}
+
+func (s *nodes) setList(from *node, cluster string, hosts []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cluster, s.nextList = cluster, time.Now().Add(listLife)
+	listed := map[*node]bool{}
+	for _, host := range hosts {
+		listed[s.named(from, host)] = true
+	}
+	for host, n := range s.byHost {
+		if !n.given && !listed[n] {
+			delete(s.byHost, host)
+		}
+	}
+	s.all = slices.DeleteFunc(s.all, func(n *node) bool { return !n.given && !listed[n] })
+}
+
+// get returns the status 0 if there is no whole answer.
+func (s *nodes) get(url, token string, timeout time.Duration) (status int, cluster string, body []byte) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return 0, "", nil
+	}
+	request.Header = newHeader(token)
+	request.Close = true // a node serves calls more cheaply on a connection that has had nothing else
+	response, err := s.http.RoundTrip(request)
+	if err != nil {
+		return 0, "", nil
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxOtherBody)); err != nil {
+		return 0, "", nil
+	}
+	return response.StatusCode, response.Header.Get(clusterHeader), body
+}

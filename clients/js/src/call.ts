@@ -1,0 +1,212 @@
+// A call sends the same bytes, at any node, until their answer is definite.
+import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
+import { Cursor } from "./cursor.js";
+import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
+import { fitsHeader, headersFor, type Answer, type Exchange, type Headers } from "./http.js";
+import { decode, encode, kinds, type Reply, type Request } from "./request.js";
+
+export interface Database {
+  name: string;
+  cluster: Cluster;
+  token: () => string | Promise<string>;
+  timeout: number;
+}
+
+const TICK = 100;
+// The patience with a read that cannot go to the leader, so that no probe sees the node that has it.
+const BLIND_PATIENCE = 5000;
+// How often an address may take a request and give no answer, in a cluster that has never answered, before it
+// counts as a bad one. That takes about a second.
+const BROKEN_TRIES = 10;
+
+/** Returns how long to wait after so many failures. */
+export const pause = (failures: number): number => (Math.min(2 ** (failures + 1), 400) * (1 + Math.random())) / 2;
+
+/** Never throws. If no answer was definite, the reply has only a failure, which speaks for all attempts. */
+export async function call(database: Database, request: Request): Promise<Reply> {
+  let token: string;
+  try {
+    token = (await database.token()).trim();
+    if (!fitsHeader(token)) throw new Error("it has characters that no token has");
+  } catch (cause) {
+    const message = `getting the token of ${database.name}: ${describe(cause)}`;
+    return failed({ code: "UNAUTHORIZED", message, outcome: "not_applied", retryable: false, key: request.key, cause });
+  }
+  return new Promise((resolve) => new Call(database, request, token, resolve).start());
+}
+
+const failed = (failure: Failure): Reply => ({ results: [], failure, autocommit: false });
+
+function describe(error: unknown): string {
+  if (error instanceof AggregateError) return describe(error.errors[0]); // one for each address of a name
+  if (!(error instanceof Error)) return String(error);
+  return error.cause === undefined ? error.message : `${error.message}: ${describe(error.cause)}`;
+}
+
+interface Attempt {
+  node: Node;
+  exchange: Exchange;
+  began: number;
+}
+
+/** How an attempt has ended without a definite answer. */
+interface Setback extends Failure {
+  /** What answered is no node, nor a proxy in front of one. */
+  stranger?: boolean;
+}
+
+class Call {
+  readonly #body: string | undefined;
+  readonly #headers: Headers;
+  readonly #began = performance.now();
+  readonly #running = new Set<Attempt>();
+  readonly #ticker = setInterval(() => this.#tick(), TICK);
+  #pause: NodeJS.Timeout | undefined;
+  #patience: number | undefined;
+  #lastStart = 0;
+
+  #last: { node: Node; failure: Failure } | undefined;
+  #failures = 0;
+  #strangers = 0;
+  /** Some attempt may have reached a node; some attempt may have been applied. */
+  #sent = false;
+  #doubt = false;
+
+  constructor(
+    readonly database: Database,
+    readonly request: Request,
+    readonly token: string,
+    readonly resolve: (reply: Reply) => void,
+  ) {
+    this.#body = request.readsFeed === undefined ? encode(request) : undefined;
+    this.#headers = headersFor(token);
+    if (request.key !== undefined) this.#headers["idempotency-key"] = request.key;
+  }
+
+  start(): void {
+    const { cluster, name } = this.database;
+    const node = cluster.pick(name, this.#last?.node);
+    const isBlindRead = this.request.kind === kinds.read && cluster.reached && node !== cluster.leaders.get(name);
+    this.#patience ??= isBlindRead ? BLIND_PATIENCE : this.request.kind.patience * (1 + ((this.#body?.length ?? 0) >> 20));
+    const { readsFeed, asCursor } = this.request;
+    const path = `/db/${name}/${readsFeed === undefined ? (asCursor ? "v3/cursor" : "v3/pipeline") : `changes?${readsFeed}`}`;
+    const attempt = { node, exchange: cluster.send(node.url, path, this.#headers, this.#body), began: performance.now() };
+    this.#lastStart = attempt.began;
+    this.#running.add(attempt);
+    this.#await(attempt).catch((cause: unknown) => this.#unanswered(attempt, cause));
+  }
+
+  async #await(a: Attempt): Promise<void> {
+    const answer = await a.exchange.answer;
+    const requestId = answer.header("x-request-id");
+    if (answer.status !== 200 || !answer.header("content-type")?.startsWith("application/json")) {
+      return this.#setBack(a, { ...(await refusalOf(a.node, answer)), requestId });
+    }
+    const { cluster, name, timeout } = this.database;
+    const reply = this.request.asCursor ? await Cursor.open(a.exchange, answer, timeout) : decode(this.request, await answer.text());
+    if (!this.#running.has(a)) return reply.cursor?.close();
+    const failure = reply.failure && Object.assign(reply.failure, { requestId });
+    const definite = failure === undefined || this.#isDefinite(failure);
+    cluster.noteAnswer(a.node, definite, name, answer.header("flotilla-leader"));
+    if (!definite) return this.#setBack(a, failure);
+    cluster.refreshList(a.node, name, this.token);
+    this.#running.delete(a);
+    this.#stop();
+    this.resolve(reply);
+  }
+
+  /** Reports whether a node's error speaks for all attempts. A refusal speaks only for its own. */
+  #isDefinite(f: Failure): boolean {
+    if (f.outcome === "unknown" || f.code === "DATABASE_SUSPENDED") return false;
+    return !f.retryable || this.request.kind.endsTransaction === true;
+  }
+
+  #unanswered(a: Attempt, cause: unknown): void {
+    const message = `no answer from ${a.node.url.origin}: ${describe(cause)}`;
+    const outcome = a.exchange.unsent() ? "not_applied" : "unknown";
+    a.exchange.abort(new Error(message));
+    this.#setBack(a, { code: NO_ANSWER, message, outcome, retryable: true, cause });
+  }
+
+  #setBack(a: Attempt, failure: Setback): void {
+    if (!this.#running.delete(a)) return;
+    this.#sent ||= !a.exchange.unsent();
+    this.#doubt ||= failure.outcome === "unknown";
+    this.#last = { node: a.node, failure };
+    this.#failures++;
+    if (failure.code === NO_ANSWER) a.node.setUp(false);
+    if (failure.stranger && a.node.given) this.#strangers++;
+    if (this.#isHopeless(failure)) {
+      // A new transaction mends that, unlike a bad address.
+      this.#fail({ ...failure, retryable: failure.retryable && this.request.kind.once === true });
+    } else if (this.#running.size === 0) {
+      this.#pause = setTimeout(() => this.start(), pause(this.#failures));
+    }
+  }
+
+  #isHopeless(failure: Setback): boolean {
+    const { given, reached } = this.database.cluster;
+    if (this.request.kind.once && this.#sent) return true;
+    if (failure.stranger) return this.#strangers >= given.length && (!this.#doubt || !reached);
+    if (failure.code !== NO_ANSWER) return !failure.retryable;
+    return !reached && this.#failures >= given.length + (this.#sent ? BROKEN_TRIES : 0);
+  }
+
+  #tick(): void {
+    const now = performance.now();
+    const { cluster, timeout } = this.database;
+    if (now - this.#began >= timeout) {
+      const last = this.#last?.failure;
+      const message = `gave up after ${timeout} ms${last ? `; the last attempt got: ${last.message}` : ""}`;
+      return this.#fail({ code: NO_ANSWER, outcome: "not_applied", ...last, message, retryable: true });
+    }
+    for (const a of this.#running) {
+      if (now - a.began >= MAX_SILENCE && cluster.shouldLeave(a.node)) {
+        this.#unanswered(a, new Error("the node has gone silent, or has lost its cluster"));
+      }
+    }
+    if (this.#running.size > 0 && now - this.#lastStart >= this.#patience!) {
+      this.#patience! *= 2;
+      this.start();
+    }
+  }
+
+  #fail(failure: Failure): void {
+    this.#stop();
+    const unknown = this.#doubt && this.request.kind.commits;
+    const outcome = unknown ? "unknown" : "not_applied";
+    this.resolve(failed({ ...failure, key: this.request.key, outcome, retryable: failure.retryable && !unknown }));
+  }
+
+  #stop(): void {
+    clearInterval(this.#ticker);
+    clearTimeout(this.#pause);
+    for (const { exchange } of this.#running) {
+      this.#doubt ||= !exchange.unsent();
+      exchange.abort(new Error("the call has ended"));
+    }
+    this.#running.clear();
+  }
+}
+
+/** Reads an answer that is no Hrana: a node's refusal, a proxy's, or a stranger's page. */
+async function refusalOf(node: Node, answer: Answer): Promise<Setback> {
+  const { status } = answer;
+  const body = await answer.text().catch(() => ""); // the status says enough
+  const stranger = status < 500 && status !== 408 && status !== 429;
+  const message = `${node.url.origin} does not answer like a Flotilla node: ${status} ${JSON.stringify(body.slice(0, 100))}`;
+  const ofNode = nodeErrorIn(body);
+  const failure: Setback = ofNode ? answered(ofNode) : { code: NO_ANSWER, message, outcome: "not_applied", retryable: !stranger, stranger };
+  const mayHaveRun = (status < 300 || status >= 500) && failure.code !== "NOT_APPLIED";
+  return mayHaveRun ? { ...failure, outcome: "unknown" } : failure;
+}
+
+function nodeErrorIn(body: string): NodeError | undefined {
+  try {
+    const error = JSON.parse(body) as NodeError & { error: unknown };
+    const repeatsItself = typeof error.message === "string" && error.error === error.message; // as only a node's does
+    return repeatsItself && typeof error.code === "string" ? error : undefined;
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,206 @@
+"""A call sends the same bytes, at any node, until their answer is definite."""
+
+import http.client
+import json
+import queue
+import random
+import threading
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from time import monotonic, sleep
+
+from ._cluster import MAX_SILENCE, Cluster, Node, in_background
+from ._errors import NO_ANSWER, Failure, Outcome, answered
+from ._http import Exchange, fits_header, headers_for
+from ._request import MALFORMED, READ, Reply, Request, open_cursor
+
+# The patience with a read that cannot go to the leader, so that no probe sees the node that has it.
+_BLIND_PATIENCE = 5.0
+# How often an address may take a request and give no answer, in a cluster that has never answered, before it
+# counts as a bad one. That takes about a second.
+_BROKEN_TRIES = 10
+# Once a node has answered, there are others to try, and this one again.
+_FIRST_DIAL_TIMEOUT, _DIAL_TIMEOUT = 3.0, 1.0
+
+_jitter = random.SystemRandom()  # which leaves the application's seed alone
+
+
+@dataclass(frozen=True)
+class Database:
+    name: str
+    cluster: Cluster
+    token: Callable[[], str]
+    timeout: float
+
+
+def pause(failures: int) -> float:
+    """Returns how long to wait after so many failures."""
+    return min(0.002 * 2 ** min(failures, 16), 0.4) * _jitter.uniform(0.5, 1)
+
+
+def call(database: Database, request: Request) -> Reply:
+    """If no answer was definite, the reply has only a failure, which speaks for all attempts."""
+    try:
+        token = database.token().strip()
+        if not fits_header(token):
+            raise ValueError("it has characters that no token has")
+    except Exception as e:
+        outcome = Outcome.UNKNOWN if request.in_doubt else Outcome.NOT_APPLIED
+        return Reply(failure=Failure("UNAUTHORIZED", f"getting the token of {database.name}: {e}", outcome, key=request.key, cause=e))
+    return _Call(database, request, token).run()
+
+
+@dataclass
+class _Attempt:
+    node: Node
+    sent: bool
+    result: Reply | Failure  # a reply only if it is definite
+
+
+class _Ended(Exception):
+    """The call needs no more from an attempt."""
+
+
+class _Call:
+    """Its attempts run one after another on the caller's thread. One that joins a slow one has a thread of its own."""
+
+    def __init__(self, database: Database, request: Request, token: str) -> None:
+        self.database, self.cluster, self.request, self.token = database, database.cluster, request, token
+        self.body = request.encode()
+        self.headers = headers_for(token) + (f"Idempotency-Key: {request.key}\r\n" if request.key else "")
+        self.deadline = monotonic() + database.timeout
+        self.joiners: queue.SimpleQueue[_Attempt] = queue.SimpleQueue()  # that have ended
+        self.reply: Reply | None = None  # set once, which ends the call
+        # The rest belongs to the caller's thread.
+        self.joining = 0
+        self.patience = request.kind.patience * (1 + (len(self.body) >> 20))
+        self.last_start = 0.0
+        self.last_node: Node | None = None
+        self.last_failure: Failure | None = None
+        self.failures = self.strangers = 0
+        self.sent = False  # some attempt may have reached a node
+        self.doubt = request.in_doubt  # some attempt may have been applied
+
+    def run(self) -> Reply:
+        node = self.cluster.pick(self.database.name, None)
+        if self.request.kind is READ and self.cluster.reached and node is not self.cluster.leaders.get(self.database.name):
+            self.patience = _BLIND_PATIENCE
+        try:
+            while True:
+                self.last_start = monotonic()
+                self.note(self.attempt(node, self.look_around))
+                if self.reply is None:
+                    sleep(max(0, min(pause(self.failures), self.deadline - monotonic())))
+                    self.look_around(may_join=False)
+                if self.reply is not None:
+                    return self.reply
+                node = self.cluster.pick(self.database.name, self.last_node)
+        finally:
+            self.reply = self.reply or Reply()  # an interrupt ends the joiners too
+
+    def attempt(self, node: Node, look_around: Callable[[], None] | None) -> _Attempt:
+        began = monotonic()
+
+        def tick() -> None:
+            if look_around:
+                look_around()
+            if self.reply is not None:
+                raise _Ended
+            if monotonic() - began >= MAX_SILENCE and self.cluster.should_leave(node):
+                raise ConnectionError("the node has gone silent, or has lost its cluster")
+
+        exchange, streams = Exchange(node.pool, tick), False
+        try:
+            result = self.exchange(node, exchange)
+            streams = isinstance(result, Reply) and result.rows is not None
+        except (_Ended, *MALFORMED) as e:
+            outcome = Outcome.UNKNOWN if exchange.sent else Outcome.NOT_APPLIED
+            result = Failure(NO_ANSWER, f"no answer from {node.address}: {e}", outcome, retryable=True, cause=e)
+        finally:
+            if not streams:
+                exchange.close()
+        return _Attempt(node, exchange.sent, result)
+
+    def exchange(self, node: Node, exchange: Exchange) -> Reply | Failure:
+        name, request = self.database.name, self.request
+        dial_timeout = min(_DIAL_TIMEOUT if self.cluster.reached else _FIRST_DIAL_TIMEOUT, self.database.timeout)
+        response = exchange.send(f"/db/{name}/{request.path()}", self.headers, self.body or None, dial_timeout)
+        if response.status != 200 or not response.getheader("Content-Type", "").startswith("application/json"):
+            return replace(_refusal_of(node, response), request_id=response.getheader("X-Request-Id"))
+        reply = open_cursor(exchange, response, self.database.timeout) if request.as_cursor else request.decode(exchange.read(response))
+        failure = reply.failure = reply.failure and replace(reply.failure, request_id=response.getheader("X-Request-Id"))
+        setback = None if failure is None or self.is_definite(failure) else failure
+        self.cluster.note_answer(node, setback is None, name, response.getheader("Flotilla-Leader"))
+        if setback is None:
+            self.cluster.refresh_list(node, name, self.token)
+        return setback or reply
+
+    def is_definite(self, failure: Failure) -> bool:
+        """Reports whether a node's error speaks for all attempts. A refusal speaks only for its own."""
+        if failure.outcome is Outcome.UNKNOWN or failure.code == "DATABASE_SUSPENDED":
+            return False
+        return not failure.retryable or self.request.kind.ends_transaction
+
+    def look_around(self, may_join: bool = True) -> None:
+        """May end the call. may_join says that the caller's own attempt is running."""
+        while not self.joiners.empty():
+            self.joining -= 1
+            self.note(self.joiners.get(), beside_another=may_join)
+        if self.reply is not None:
+            return
+        if monotonic() >= self.deadline:
+            last = self.last_failure or Failure(NO_ANSWER, "no answer")
+            message = f"gave up after {self.database.timeout:g} s; the last attempt got: {last.message}"
+            self.fail(replace(last, message=message, retryable=True), beside_another=may_join)
+        elif may_join and monotonic() - self.last_start >= self.patience:
+            self.last_start, self.patience = monotonic(), 2 * self.patience
+            node = self.cluster.pick(self.database.name, self.last_node)
+            self.joining += in_background(threading.Thread(target=lambda: self.joiners.put(self.attempt(node, None))))
+
+    def note(self, attempt: _Attempt, beside_another: bool = False) -> None:
+        if self.reply is not None:
+            return
+        if isinstance(failure := attempt.result, Reply):
+            self.reply = failure
+            return
+        self.sent |= attempt.sent
+        self.doubt |= failure.outcome is Outcome.UNKNOWN
+        self.last_node, self.last_failure = attempt.node, failure
+        self.failures += 1
+        self.strangers += failure.stranger and attempt.node.given
+        if failure.code == NO_ANSWER:
+            self.cluster.note_failure(attempt.node)
+        if self.is_hopeless(failure):  # a new transaction mends that, unlike a bad address
+            self.fail(replace(failure, retryable=failure.retryable and self.request.kind.once), beside_another)
+
+    def is_hopeless(self, failure: Failure) -> bool:
+        given, reached = len(self.cluster.given), self.cluster.reached
+        if self.request.kind.once and self.sent:
+            return True
+        if failure.stranger:
+            return self.strangers >= given and (not self.doubt or not reached)
+        if failure.code != NO_ANSWER:
+            return not failure.retryable
+        return not reached and self.failures >= given + (_BROKEN_TRIES if self.sent else 0)
+
+    def fail(self, failure: Failure, beside_another: bool) -> None:
+        unknown = self.request.kind.commits and (self.doubt or beside_another or self.joining > 0)
+        outcome = Outcome.UNKNOWN if unknown else Outcome.NOT_APPLIED
+        self.reply = Reply(failure=replace(failure, key=self.request.key, outcome=outcome, retryable=failure.retryable and not unknown))
+
+
+def _refusal_of(node: Node, response: http.client.HTTPResponse) -> Failure:
+    """Reads an answer that is no Hrana: a node's refusal, a proxy's, or a stranger's page."""
+    status, body = response.status, b""
+    try:
+        body = response.read(1 << 20)
+        error = json.loads(body)
+        failure = answered(error) if error["error"] == error["message"] else None  # only a node's repeats itself
+    except MALFORMED:
+        failure = None  # the status says enough
+    if failure is None:
+        stranger = status < 500 and status not in (408, 429)
+        message = f"{node.address} does not answer like a Flotilla node: {status} {body[:100]!r}"
+        failure = Failure(NO_ANSWER, message, retryable=not stranger, stranger=stranger)
+    may_have_run = (status < 300 or status >= 500) and failure.code != "NOT_APPLIED"
+    return replace(failure, outcome=Outcome.UNKNOWN) if may_have_run else failure

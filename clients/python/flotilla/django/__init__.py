@@ -1,0 +1,1 @@
+"""The backend of Django: "ENGINE": "flotilla.django"."""

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/exports"
+)
+
+// Besides its files, an export has what the cluster kept from them: suspensions, withdrawals and holds.
+
+// restoreSuspension is for a database that this run or an earlier one has imported. The one that was exported stays as it is.
+func (im *importer) restoreSuspension(ctx context.Context, name string, source *exports.Source) error {
+	was, exported := source.Suspension(name)
+	if !was.Suspended {
+		return nil
+	}
+	db, err := im.Identify(ctx, name)
+	if err == nil && db.ID == exported {
+		return nil
+	} else if err == nil {
+		_, err = im.Suspend(ctx, db, was.WritesOnly)
+	}
+	if err != nil {
+		return fmt.Errorf("it was imported, but not suspended as it had been; run 'flotilla db suspend %s': %w", name, err)
+	}
+	fmt.Fprintf(im.errs, "Note: %s is suspended, as it was when it was exported.\n", name)
+	return nil
+}
+
+// skip passes over a database that exists. An interrupted run may have left it without its suspension.
+func (im *importer) skip(ctx context.Context, name string, was exports.Suspension) (copySummary, error) {
+	if was.Suspended {
+		if now, err := im.Describe(ctx, name); err != nil || !now.Suspended {
+			fmt.Fprintf(im.errs, "Warning: %s was suspended when it was exported, and may not be now.\n", name)
+		}
+	}
+	return copySummary{Skipped: 1}, nil
+}
+
+// restoreWithdrawals keeps from an export's databases the migrations that their cluster had withdrawn.
+func (im *importer) restoreWithdrawals(ctx context.Context, manifest *exports.Manifest) error {
+	if manifest == nil || len(manifest.Withdrawn) == 0 {
+		return nil
+	}
+	l, err := im.MigrationListing(ctx)
+	if err == nil {
+		err = im.retireNames(ctx, l.Unretired(manifest.Withdrawn))
+	}
+	if i := slices.IndexFunc(manifest.Withdrawn, l.Lists); i >= 0 {
+		err = fmt.Errorf("%s is in force here, and would run; withdraw it, or import the files one at a time",
+			printable(manifest.Withdrawn[i]))
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was imported, since the export's withdrawals of migrations come first: %w", err)
+	}
+	return nil
+}
+
+// restoreHold keeps from a database the migrations that were kept from it when it was exported.
+// One that exists is not the import's to change.
+func (im *importer) restoreHold(ctx context.Context, name string) error {
+	if _, err := im.Describe(ctx, name); !client.NotFound(err) {
+		return err
+	}
+	_, err := im.HoldMigrations(ctx, name)
+	return err
+}
+
+// restoreBareHolds restores those of the names that have no file among names, which are sorted.
+func (im *importer) restoreBareHolds(ctx context.Context, manifest *exports.Manifest, names []string) error {
+	var held []string
+	if manifest != nil {
+		held = manifest.Held
+	} else if im.salvaged != nil && im.salvaged.Holds != nil {
+		held = *im.salvaged.Holds
+	}
+	for _, name := range held {
+		if _, hasFile := slices.BinarySearch(names, name); hasFile {
+			continue
+		}
+		if err := im.restoreHold(ctx, name); err != nil {
+			return fmt.Errorf("nothing was imported, since the hold of %s comes first: %w", printable(name), err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package feeds
+
+import (
+	"container/list"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	// pollPause is how often a read that waits looks at the ledger.
+	pollPause = 100 * time.Millisecond
+	// rescanEvery bounds the delay of a change that the engine has failed to list. A scan of 60,000 replicas takes 0.4 s.
+	rescanEvery = 10 * time.Minute
+	// maxGone bounds the replicas that are remembered after they have left.
+	maxGone = 1 << 16
+)
+
+// A row is what a node knows of one replica. It is Gone if that has left the node, or its database is deleted.
+// Term and Index are of the last entry in its log, which only both identify: a majority has any acknowledged write there, and a read waits for it.
+type row struct {
+	Name  string `json:"n"`
+	Group uint64 `json:"g"`
+	Term  uint64 `json:"t,omitempty"`
+	Index uint64 `json:"i,omitempty"`
+	Gone  bool   `json:"x,omitempty"`
+}
+
+func (r row) isAfter(other row) bool {
+	return r.Term > other.Term || r.Term == other.Term && r.Index > other.Index
+}
+
+// versionText changes with whatever can add to a database's feed.
+func (r row) versionText(edition int64) string {
+	return fmt.Sprintf("%x.%x.%x.%x", r.Group, r.Term, r.Index, edition)
+}
+
+// A place is how far somebody has read one node's ledger.
+type place struct {
+	Boot   uint32 `json:"boot"` // never zero, unless nothing was read
+	Serial uint64 `json:"serial"`
+}
+
+type line struct {
+	row
+	serial  uint64
+	leading bool
+}
+
+// statuses is what a ledger needs of the host.
+type statuses interface {
+	EachStatus(groups []uint64, visit func(group uint64, s *multiraft.Status))
+}
+
+// A ledger lists a node's replicas in the order in which they last changed. It is empty, and does nothing, until it is asked.
+type ledger struct {
+	host    statuses
+	changed func(all bool) (groups []uint64, every bool)
+
+	mu      sync.Mutex
+	now     place
+	lines   list.List // of *line, by serial
+	byGroup map[uint64]*list.Element
+	gone    int
+	// forgotten is the last serial at which lines that were Gone have been dropped.
+	forgotten            uint64
+	refreshed, rescanned time.Time
+}
+
+func (l *ledger) start(host statuses, changed func(bool) ([]uint64, bool)) {
+	l.host, l.changed, l.byGroup, l.now.Boot = host, changed, map[uint64]*list.Element{}, rand.Uint32()|1
+}
+
+// refresh needs mu.
+func (l *ledger) refresh(maxAge time.Duration) {
+	if time.Since(l.refreshed) < maxAge {
+		return
+	}
+	l.refreshed = time.Now()
+	groups, every := l.changed(time.Since(l.rescanned) > rescanEvery)
+	if every {
+		l.rescanned = time.Now()
+		listed := make(map[uint64]bool, len(groups))
+		for _, group := range groups {
+			listed[group] = true
+		}
+		for group := range l.byGroup {
+			if !listed[group] {
+				l.note(group, nil)
+			}
+		}
+	}
+	l.host.EachStatus(groups, l.note)
+	if l.gone > maxGone {
+		l.forgetGone()
+	}
+}
+
+func (l *ledger) note(group uint64, s *multiraft.Status) {
+	e := l.byGroup[group]
+	present := s != nil && !s.Config.Deleted && !s.Unpublished && s.Config.Name != "" && !topology.IsSystem(s.Config.Name)
+	if e == nil && !present {
+		return
+	} else if e == nil {
+		e = l.lines.PushBack(new(line))
+		l.byGroup[group] = e
+	}
+	known := e.Value.(*line)
+	now := row{Name: known.Name, Group: group, Gone: true}
+	if present {
+		now = row{Name: s.Config.Name, Group: group, Term: s.LastTerm, Index: s.LastIndex}
+	}
+	if known.leading = present && s.Leading; now == known.row {
+		return
+	}
+	if now.Gone {
+		l.gone++
+	} else if known.Gone {
+		l.gone--
+	}
+	l.now.Serial++
+	known.row, known.serial = now, l.now.Serial
+	l.lines.MoveToBack(e)
+}
+
+func (l *ledger) forgetGone() {
+	for group, e := range l.byGroup {
+		if e.Value.(*line).Gone {
+			l.lines.Remove(e)
+			delete(l.byGroup, group)
+		}
+	}
+	l.gone, l.forgotten = 0, l.now.Serial
+}
+
+// An excerpt is a node's answer. It has no rows if it is Lost, which says that the node cannot go on from the place.
+type excerpt struct {
+	Rows  []row `json:"rows"`
+	Place place `json:"place"`
+	Lost  bool  `json:"lost,omitempty"`
+}
+
+// after returns what has changed since a place. For the zero place that is all replicas.
+func (l *ledger) after(p place) excerpt {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.refresh(0)
+	x, all := excerpt{Place: l.now}, p == place{}
+	if x.Lost = !all && (p.Boot != l.now.Boot || p.Serial < l.forgotten || p.Serial > l.now.Serial); x.Lost {
+		return x
+	}
+	for e := l.lines.Back(); e != nil && e.Value.(*line).serial > p.Serial; e = e.Prev() {
+		if r := e.Value.(*line).row; !all || !r.Gone {
+			x.Rows = append(x.Rows, r)
+		}
+	}
+	return x
+}
+
+func (l *ledger) find(group uint64) (_ row, leads bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.refresh(pollPause / 2); l.byGroup[group] == nil {
+		return row{}, false
+	}
+	known := l.byGroup[group].Value.(*line)
+	return known.row, known.leading
+}

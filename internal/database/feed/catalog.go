@@ -1,0 +1,166 @@
+package feed
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+)
+
+// A catalog is what the feed knows of a tenant's schema, as that was last committed.
+type catalog struct {
+	// tables has the ordinary ones, and those in which virtual tables keep their data.
+	tables map[string]*table
+	others map[string]*table // what find has found for other names
+	// These change with the definitions of tables, and with those of indexes, views and triggers.
+	tablesSum, othersSum uint64
+}
+
+// A table has only its name, recorded and sum until describe has run.
+type table struct {
+	Shape
+	recorded bool
+	sum      uint64 // of its definition
+
+	described    bool
+	withoutRowID bool
+	width        int   // its columns, virtual ones too
+	places       []int // of the Shape's among those
+	reals        []int // those of the Shape's that have that affinity
+	// where finds a row by its key, and reread gives its Columns. They are empty if SQL cannot name the rowid.
+	where, reread string
+
+	shapeID int64 // zero until it is known
+}
+
+func isInternal(name string) bool {
+	return sqlite.IsReserved(name) || sqltext.HasPrefixFold(name, "sqlite_")
+}
+
+// shadows has the tables in which each module keeps its data, by what follows the virtual table's name. To ask SQLite
+// would compile all views, and with no limit on the time.
+var shadows = map[string]string{
+	"FTS3": fts3Shadows, "FTS4": fts3Shadows, "FTS5": "CONFIG CONTENT DATA DOCSIZE IDX",
+	"RTREE": rtreeShadows, "RTREE_I32": rtreeShadows,
+}
+
+const fts3Shadows, rtreeShadows = "CONTENT DOCSIZE SEGDIR SEGMENTS STAT", "NODE PARENT ROWID"
+
+func loadCatalog(db sqlite.Aside, s Setting) (catalog, error) {
+	objects, err := db.Schema().Objects()
+	c, shadow := catalog{tables: map[string]*table{}}, map[string]bool{}
+	for _, o := range objects {
+		for suffix := range strings.FieldsSeq(shadows[o.Module()]) {
+			shadow[sqltext.Upper(o.Name)+"_"+suffix] = true
+		}
+	}
+	for _, o := range objects {
+		switch sum := xxh3.HashString(o.SQL); {
+		case isInternal(o.Name) || isInternal(o.Table):
+		case o.Type != "table":
+			c.othersSum += sum
+		case o.Module() != "":
+			c.tablesSum += sum
+		default:
+			c.tablesSum += sum
+			c.tables[o.Name] = &table{Shape: Shape{Table: o.Name}, sum: sum, recorded: s.records(o.Name) && !shadow[sqltext.Upper(o.Name)]}
+		}
+	}
+	return c, err
+}
+
+// find takes a name as the hook gives it. In a file from elsewhere, that can differ in case from the one in sqlite_schema.
+func (c *catalog) find(name []byte) *table {
+	if t := c.tables[string(name)]; t != nil {
+		return t
+	} else if t, known := c.others[string(name)]; known {
+		return t
+	}
+	var found *table
+	for listed, t := range c.tables {
+		if sqltext.SameName(listed, string(name)) {
+			found = t
+		}
+	}
+	if c.others == nil || len(c.others) > len(c.tables)+16 {
+		c.others = map[string]*table{}
+	}
+	c.others[string(name)] = found
+	return found
+}
+
+// describe uses PRAGMAs, and not their functions, whose names a tenant's table can take.
+func (t *table) describe(db sqlite.Aside) error {
+	if t.described {
+		return nil
+	}
+	const virtual, stored = 2, 3 // in the column hidden
+	name := sqltext.Quoted(t.Table)
+	var all, selected, terms []string
+	var declaredKey []int
+	t.Columns, t.places, t.reals, t.Key = nil, nil, nil, nil
+	b := batch{db: db}
+	b.query("PRAGMA main.table_xinfo("+name+")", func(row *sqlite.Stmt) {
+		column, hidden := row.Text(1), row.Column(6).Int
+		if all = append(all, column); hidden == virtual {
+			return
+		}
+		if row.Column(5).Int != 0 {
+			declaredKey = append(declaredKey, len(t.Columns))
+		}
+		if schema.HasRealAffinity(row.Text(2)) {
+			t.reals = append(t.reals, len(t.Columns))
+		}
+		t.Columns, t.places = append(t.Columns, Column{column, hidden == stored}), append(t.places, len(all)-1)
+		selected = append(selected, sqltext.Quoted(column))
+	})
+	b.query("PRAGMA main.index_xinfo("+name+")", func(row *sqlite.Stmt) { // which has rows only WITHOUT ROWID
+		if t.withoutRowID = true; row.Column(5).Int != 0 {
+			t.Key = append(t.Key, slices.Index(t.places, int(row.Column(1).Int)))
+			terms = append(terms, sqltext.Quoted(row.Text(2))+" = ? COLLATE "+sqltext.Quoted(row.Text(4)))
+		}
+	})
+	keyHasIndex := false
+	b.query("PRAGMA main.index_list("+name+")", func(row *sqlite.Stmt) { keyHasIndex = keyHasIndex || row.Text(3) == "pk" })
+	switch {
+	case b.err != nil:
+		return b.err
+	case t.withoutRowID:
+	case len(declaredKey) == 1 && !keyHasIndex: // it is the rowid
+		t.Key, terms = declaredKey, []string{selected[declaredKey[0]] + " = ?"}
+	default:
+		if t.RowID = nameOfRowID(all); t.RowID != "" {
+			terms = []string{t.RowID + " = ?"}
+		}
+	}
+	if t.described, t.width = true, len(all); len(terms) > 0 {
+		t.where = " WHERE " + strings.Join(terms, " AND ")
+		t.reread = "SELECT " + strings.Join(selected, ", ") + " FROM main." + name + t.where
+	}
+	return nil
+}
+
+// nameOfRowID returns "" if columns have taken all three.
+func nameOfRowID(columns []string) string {
+	for _, name := range []string{"rowid", "_rowid_", "oid"} {
+		if !slices.ContainsFunc(columns, func(column string) bool { return sqltext.SameName(column, name) }) {
+			return name
+		}
+	}
+	return ""
+}
+
+// keyOf appends the values of a row's key.
+func (s *Shape) keyOf(key, row []sqlite.Value, rowid int64) []sqlite.Value {
+	if len(s.Key) == 0 {
+		return append(key, sqlite.Int(rowid))
+	}
+	for _, column := range s.Key {
+		key = append(key, row[column])
+	}
+	return key
+}

@@ -1,0 +1,406 @@
+package feed
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+)
+
+// Memory is the node's account.
+type Memory interface {
+	Borrow(held, more int64) bool
+	Repay(bytes int64)
+}
+
+// A Disk is what a database has to grow in.
+type Disk interface {
+	// LimitSize is [sqlite.Conn.LimitSize] of the recorder's connection.
+	LimitSize(bytes int64) error
+	// Full reports whether a write that makes the database larger would be refused.
+	Full() bool
+}
+
+// A Database is the one whose writer a Recorder observes.
+type Database struct {
+	Group   uint64
+	Rescued bool // a rescue has made the group
+	Disk    Disk
+	Memory  Memory
+	Now     func() time.Time
+}
+
+// A Recorder adds an entry for each commit of one connection. It writes nothing before there is one, or an [Order]. After
+// an error it must be closed, and the connection's changes undone.
+type Recorder struct {
+	Database
+	conn *sqlite.Conn
+	log  log
+	// want differs from the log's until the next entry.
+	want      Setting
+	sizeLimit int64 // the tenant's
+	catalog   catalog
+	shapes    shapeIDs
+	notes     notes
+	entry     []byte
+
+	seen sighting
+}
+
+// A sighting is what the transaction that is open, or has just ended, may have done besides its notes.
+type sighting struct {
+	wrote             bool
+	commits, undoings uint64 // the connection's, when it first did
+
+	partial, deleted, defined, vacuumed bool
+	altered                             alterations
+	failure                             error // of a look at those, which may have rolled the transaction back
+}
+
+// Open returns a connection's Recorder, given the setting for all databases. It is nil if the feed is off, and to stay so.
+// No transaction may be open.
+func Open(conn *sqlite.Conn, d Database, fleet Setting) (*Recorder, error) {
+	conn.Observe(nil)
+	r, err := open(conn, d, fleet)
+	if err != nil || !r.log.On && !r.want.On {
+		return nil, err
+	}
+	if err := r.observe(); err != nil {
+		conn.Observe(nil)
+		return nil, err
+	}
+	return r, nil
+}
+
+var errCannotObserve = &sqlite.Error{Code: "SQLITE_ERROR",
+	Message: "the change feed needs a build with the tag sqlite_preupdate_hook; use `make build`"}
+
+func (r *Recorder) observe() error {
+	if !sqlite.CanObserve {
+		return errCannotObserve
+	}
+	r.conn.Observe(r)
+	return r.conn.StepAside(func(db sqlite.Aside) (err error) {
+		r.catalog, err = loadCatalog(db, r.want)
+		return err
+	})
+}
+
+func open(conn *sqlite.Conn, d Database, fleet Setting) (*Recorder, error) {
+	var l log
+	err := conn.StepAside(func(db sqlite.Aside) (err error) {
+		l, err = openLog(db)
+		return err
+	})
+	return &Recorder{Database: d, conn: conn, log: l, want: l.wanted(fleet), notes: notes{memory: d.Memory}}, err
+}
+
+// Close repays what it has borrowed. It leaves the connection alone, which must be closed or observed by another.
+func (r *Recorder) Close() { r.notes.reset() }
+
+// Begin comes before a call that is in no transaction, with the tenant's size limit. It returns the one for the connection.
+func (r *Recorder) Begin(sizeLimit int64) int64 {
+	r.conn.Deliver()
+	r.forget() // what a call has left that was not kept
+	r.sizeLimit = sizeLimit
+	return r.limit()
+}
+
+// limit leaves the tenant all of its own. An entry can take twice its size in pages.
+func (r *Recorder) limit() int64 {
+	const step = 64 << 10
+	room := (2*r.log.size()/step + 1) * step
+	return min(r.sizeLimit, math.MaxInt64-room) + room
+}
+
+// OnlyChangesRows reports whether a plain write will have it do no more than that, and so may share its transaction.
+func (r *Recorder) OnlyChangesRows() bool {
+	return r.log.exists && !r.log.lags(r.want, r.Group) && !r.Disk.Full()
+}
+
+func (r *Recorder) forget() {
+	if r.seen.wrote {
+		r.seen = sighting{}
+		r.notes.reset()
+	}
+}
+
+func (r *Recorder) noteWrite(commits, undoings uint64) {
+	if !r.seen.wrote {
+		r.seen.wrote, r.seen.commits, r.seen.undoings = true, commits, undoings
+	}
+}
+
+// Row implements [sqlite.Observer]. A table that is not known is SQLite's, or new and not recorded.
+func (r *Recorder) Row(c *sqlite.RowChange) {
+	t := r.catalog.find(c.Table)
+	if altered := &r.seen.altered; altered.isDefining(c.Table) {
+		altered.opaque = altered.opaque || !altered.running.Drops
+		return
+	} else if r.seen.defined && altered.byName[sqltext.Upper(string(c.Table))] != nil {
+		t = altered.byName[sqltext.Upper(string(c.Table))].table
+	}
+	if t == nil {
+		return
+	}
+	r.noteWrite(c.Commits, c.Undoings)
+	if r.seen.deleted = r.seen.deleted || len(c.New) == 0; !t.recorded {
+		r.seen.partial = true
+	} else if r.want.On && !r.seen.altered.opaque {
+		r.notes.add(t, c)
+	}
+}
+
+// Define implements [sqlite.Observer].
+func (r *Recorder) Define(d sqlite.Definition) {
+	r.noteWrite(r.conn.Commits(), r.conn.Undoings())
+	if r.seen.defined = true; d.Converts || r.wouldRecord(d.Table) {
+		r.lookAside(func(db sqlite.Aside) error { return r.seen.altered.begin(db, d) })
+	}
+}
+
+// Defined implements [sqlite.Observer].
+func (r *Recorder) Defined() {
+	r.lookAside(func(db sqlite.Aside) error { return r.seen.altered.end(db, r.notes.haveAny) })
+}
+
+func (r *Recorder) wouldRecord(name string) bool {
+	if t := r.catalog.find([]byte(name)); t != nil {
+		return t.recorded
+	}
+	return name != "" && !isInternal(name) && r.want.records(name)
+}
+
+func (r *Recorder) lookAside(work func(sqlite.Aside) error) {
+	if r.seen.failure == nil {
+		r.seen.failure = r.conn.StepAside(work)
+	}
+}
+
+// Vacuumed implements [sqlite.Observer].
+func (r *Recorder) Vacuumed() {
+	r.noteWrite(r.conn.Commits(), r.conn.Undoings())
+	r.seen.vacuumed = true
+}
+
+// Settle must come between a statement that ends a transaction and the next statement, be that one of Flotilla's own.
+func (r *Recorder) Settle(actor string) error {
+	if r.seen.failure != nil || !r.conn.Autocommit() {
+		return r.seen.failure
+	} else if r.conn.Deliver(); !r.seen.wrote {
+		return nil
+	}
+	defer r.forget()
+	if r.conn.Commits() == r.seen.commits && !r.seen.vacuumed {
+		return nil
+	}
+	return r.conn.StepAside(func(db sqlite.Aside) error { return r.record(db, actor) })
+}
+
+func (r *Recorder) record(db sqlite.Aside, actor string) error {
+	now := r.Now().UnixMicro()
+	event, flags, detail, err := r.eventOf(db)
+	if err != nil || !r.log.exists && r.Disk.Full() { // so it starts later, and a DELETE can make room first
+		return err
+	}
+	if !r.log.exists || r.log.lags(r.want, r.Group) {
+		err = r.follow(db, now, "")
+	}
+	if err != nil || !r.log.On {
+		return err
+	}
+	if event != "" {
+		err = r.writeEvents(db, now, func(l *log, b *batch) { l.addEvent(b, now, event, flags, actor, detail...) })
+	}
+	if err != nil || flags&flagResync != 0 && detail == nil {
+		return err
+	}
+	if err = r.addRows(db, now, actor); err != errUnrecordable {
+		return err
+	}
+	crowded := r.shapes.size > maxShapes
+	return r.writeEvents(db, now, func(l *log, b *batch) {
+		if crowded { // shapes go only with their entries
+			l.dropAll(b)
+		}
+		l.addEvent(b, now, Reset, flagResync, actor)
+	})
+}
+
+func (r *Recorder) follow(db sqlite.Aside, now int64, actor string) error {
+	return r.writeEvents(db, now, func(l *log, b *batch) { l.follow(b, now, r.want, r.Database, actor) })
+}
+
+// mustFit reports whether the database must not grow for the log's sake, since the disk is full and the commit, or an [Order],
+// may be meant to make room. Any other commit is refused if its entry makes the database grow, which costs the feed nothing.
+func (r *Recorder) mustFit() bool {
+	s := &r.seen
+	return r.Disk.Full() && (!s.wrote || s.deleted || s.defined || s.vacuumed)
+}
+
+// writeEvents makes them fit at the cost of the oldest entries, and failing that of all. Readers find those trimmed.
+func (r *Recorder) writeEvents(db sqlite.Aside, now int64, add func(*log, *batch)) error {
+	r.forgetShapes()
+	err := r.write(db, now, add)
+	if err == errUnrecordable && r.log.exists {
+		err = r.write(db, now, func(l *log, b *batch) {
+			l.trim(b, now, l.size()-1)
+			add(l, b)
+		})
+	}
+	if err == errUnrecordable && r.log.exists {
+		err = r.write(db, now, func(l *log, b *batch) {
+			l.dropAll(b)
+			if add(l, b); l.size() == 0 {
+				l.addEvent(b, now, Reset, flagResync, "")
+			}
+		})
+	}
+	if err == errUnrecordable {
+		return &sqlite.Error{Code: sqlite.CodeFull, Message: "the disks have no room for the change feed"}
+	}
+	return err
+}
+
+// eventOf returns the event of the commit, if it has one. Its rows can follow that only if the tables are what they were,
+// or the detail says how they differ.
+func (r *Recorder) eventOf(db sqlite.Aside) (_ Event, flags uint64, detail []byte, _ error) {
+	if r.seen.vacuumed {
+		return Vacuum, flagResync, nil, nil
+	} else if !r.seen.defined {
+		return "", 0, nil, nil
+	}
+	now, err := loadCatalog(db, r.want)
+	switch altered := &r.seen.altered; {
+	case err != nil:
+		return "", 0, nil, err
+	case altered.opaque || len(altered.byName) > 0 || now.tablesSum != r.catalog.tablesSum:
+		if r.conn.Undoings() == r.seen.undoings && !r.Disk.Full() && altered.explain(&r.catalog, &now) {
+			detail = altered.encode()
+		}
+		if int64(len(detail)) > min(maxEntry, r.want.maxSize(r.sizeLimit))/2 {
+			detail = nil
+		}
+		r.catalog, r.seen.partial = now, true // so that no revert takes back half a migration
+		return Schema, flagResync, detail, nil
+	case now.othersSum != r.catalog.othersSum:
+		r.catalog.othersSum = now.othersSum
+		return Schema, 0, nil, nil
+	}
+	return "", 0, nil, nil
+}
+
+func (r *Recorder) forgetShapes() {
+	r.shapes = shapeIDs{}
+	for _, t := range r.catalog.tables {
+		t.shapeID = 0
+	}
+}
+
+func (r *Recorder) addRows(db sqlite.Aside, now int64, actor string) error {
+	if err := r.shapes.load(db); err != nil {
+		return err
+	}
+	var flags uint64
+	if r.seen.partial {
+		flags = flagPartial
+	}
+	entry, most := appendHeader(r.entry[:0], "", flags, actor), min(maxEntry, r.want.maxSize(r.sizeLimit))
+	empty := len(entry)
+	err := r.notes.eachChange(db, r.conn.Undoings() != r.seen.undoings, func(t *table, c *Change) error {
+		if int64(len(entry)+contentSize(c.New)) > most || !r.notes.cover(len(entry)+contentSize(c.New)) {
+			return errUnrecordable
+		}
+		entry = appendChange(entry, r.shapes.of(t), c)
+		return nil
+	})
+	if cap(entry) <= freeNotes {
+		r.entry = entry
+	}
+	switch {
+	case err != nil || len(entry) == empty:
+		return err
+	case int64(len(entry)) > most || r.shapes.size > maxShapes:
+		return errUnrecordable
+	}
+	if r.isPlainAppend(now, len(entry)) { // as most are, which then need no transaction of their own making
+		l, b := r.log, batch{db: db}
+		if l.add(&b, now, entry); b.err == nil {
+			return r.adopt(l)
+		} else if !isFull(b.err) {
+			return b.err
+		}
+	}
+	err = r.write(db, now, func(l *log, b *batch) {
+		r.shapes.save(b)
+		l.add(b, now, entry)
+	})
+	r.shapes.unsaved = nil
+	return err
+}
+
+func (r *Recorder) isPlainAppend(now int64, size int) bool {
+	return len(r.shapes.unsaved) == 0 && !r.log.needsTrim(now, r.want.maxSize(r.sizeLimit), size) && !r.mustFit()
+}
+
+func contentSize(values []sqlite.Value) (size int) {
+	for i := range values {
+		size += len(values[i].Bytes)
+	}
+	return size
+}
+
+func isFull(err error) bool {
+	e, ok := err.(*sqlite.Error)
+	return ok && e.Code == sqlite.CodeFull
+}
+
+// write commits some work on the log, and trims that. The size limit does not apply. But if it mustFit,
+// errUnrecordable says that nothing was written.
+func (r *Recorder) write(db sqlite.Aside, now int64, work func(*log, *batch)) error {
+	l, full := r.log, r.mustFit()
+	attempt := func() error {
+		b := batch{db: db}
+		l = r.log
+		shared := db.Shared() // whose failure has all its calls run again
+		if !shared {
+			b.run("BEGIN")
+		}
+		work(&l, &b)
+		if maxSize := l.maxSize(r.sizeLimit); l.needsTrim(now, maxSize, 0) {
+			l.trim(&b, now, maxSize)
+		}
+		if l.save(&b); !shared {
+			b.run("COMMIT")
+			db.Rollback()
+		}
+		return b.err
+	}
+	var err error
+	if !full {
+		err = attempt()
+	}
+	if full || isFull(err) {
+		limit := int64(math.MaxInt64)
+		if full {
+			limit = 1 // which SQLite takes for the present size
+		}
+		if err = r.Disk.LimitSize(limit); err == nil {
+			err = attempt()
+		}
+	}
+	if full && isFull(err) {
+		return cmp.Or(r.Disk.LimitSize(r.limit()), errUnrecordable)
+	} else if err != nil {
+		return err
+	}
+	return r.adopt(l)
+}
+
+// adopt takes what has been committed.
+func (r *Recorder) adopt(l log) error {
+	r.log = l
+	return r.Disk.LimitSize(r.limit())
+}

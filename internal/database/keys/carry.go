@@ -1,0 +1,66 @@
+package keys
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/flotilla-db/flotilla/internal/database/keys/spent"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// Carry gives a file that is about to replace a database the keys and commits that the database has
+// now, so that no repeat of a call is applied again. Those that the file lacks lose their results, which
+// would tell of writes that are undone.
+func Carry(now, restored *sqlite.Conn) error {
+	err := carry(now, restored, TableName, Create, "id, hash, at, iif(hash = 0, record, "+recordHeader+")",
+		`VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET hash = ?2, at = ?3, record = ?4
+			WHERE hash != ?2 OR at != ?3 OR substr(record, 2, 8) != substr(?4, 2, 8)`, 4, withoutResult)
+	if err != nil {
+		return err
+	}
+	return carry(now, restored, spent.Table, spent.Create, "*",
+		`VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET hour = ?2, entries = ?3`, 3, func([]sqlite.Value) {})
+}
+
+func withoutResult(row []sqlite.Value) {
+	if r, ok := parseRecord(row[3].Bytes); ok {
+		row[3].Bytes = erasedRecord(r.check, fixedSize+1)
+	}
+}
+
+// carry makes a table have the ids that it has in another database, by an upsert of each edited row.
+func carry(from, to *sqlite.Conn, table, create, columns, upsert string, width int, edit func([]sqlite.Value)) (err error) {
+	run := func(conn *sqlite.Conn, sql string, row func(*sqlite.Stmt), args ...sqlite.Value) {
+		if err == nil {
+			failed := conn.QueryPrivate(sql, args, row)
+			err = cmp.Or(err, failed)
+		}
+	}
+	has := func(conn *sqlite.Conn) (found bool) {
+		run(conn, "SELECT 1 FROM sqlite_schema WHERE name = '"+table+"'", func(*sqlite.Stmt) { found = true })
+		return found
+	}
+	if !has(from) {
+		return err
+	}
+	if !has(to) {
+		run(to, create, nil)
+	}
+	last, values := int64(0), make([]sqlite.Value, width)
+	dropUpTo := func(id int64) {
+		if id > last+1 {
+			run(to, "DELETE FROM "+table+" WHERE id > ? AND id < ?", nil, sqlite.Int(last), sqlite.Int(id))
+		}
+		last = id
+	}
+	run(from, "SELECT "+columns+" FROM "+table+" ORDER BY id", func(row *sqlite.Stmt) {
+		for i := range values {
+			values[i] = row.Column(i)
+		}
+		edit(values)
+		dropUpTo(values[0].Int)
+		run(to, "INSERT INTO "+table+" "+upsert, nil, values...)
+	})
+	dropUpTo(math.MaxInt64)
+	return err
+}

@@ -1,0 +1,65 @@
+package keys
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// newTable returns the writer's view of an empty database, whose clock stands still.
+func newTable(t *testing.T) *Table {
+	head := pages.NewPool(disk.NewMem(nil), pages.Options{}).Store("d", "db", pages.Position{}).Head()
+	conn, err := sqlite.Open(head, sqlite.Options{MemoryLimit: 64 << 20, CacheSize: 1 << 20})
+	must(t, err)
+	t.Cleanup(func() { conn.Close(); head.Close() })
+	o := &Options{Now: offline.Now, AllowsFourth: offline.AllowsFourth, Lifetime: time.Hour, MaxResultSize: 1 << 20}
+	table := ForWriter(o, conn, head, nil)
+	must(t, table.LimitSize(1<<30))
+	return table
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARestoredFileKnowsEveryKeyButOnlyItsOwnResults(t *testing.T) {
+	t.Parallel()
+	const before, after, retired = 1500, 3000, 200
+	now, restored := newTable(t), newTable(t)
+	for i := range after {
+		result := fmt.Appendf(nil, "%0100d", i)
+		if must(t, now.Record(fmt.Sprint(i), Call{}, result, nil, 0)); i < before {
+			must(t, restored.Record(fmt.Sprint(i), Call{}, result, nil, 0))
+		}
+	}
+	row, err := now.NextRow()
+	must(t, err)
+	now.Claim(1, "invoice")
+	must(t, now.RecordCommit(Commit{1, row}, Call{}, nil))
+	_, _, err = now.retire(retired, 1<<60, 0)
+	must(t, err)
+	must(t, Carry(now.conn, restored.conn))
+
+	restored = ForWriter(restored.options, restored.conn, restored.head, nil)
+	for i := range after + 1 {
+		want := NoResult
+		if retired <= i && i < before {
+			want = SameBody
+		} else if i == after {
+			want = Absent
+		}
+		if got, _, err := restored.Find(fmt.Sprint(i), Call{}); got != want || err != nil {
+			t.Fatalf("key %d matches as %d, want %d: %v", i, got, want, err)
+		}
+	}
+	if found, err := restored.HasCommitted("invoice"); !found || err != nil {
+		t.Errorf("the transaction's key is gone: %v", err)
+	}
+}

@@ -1,0 +1,87 @@
+package database
+
+import (
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database/stream"
+)
+
+func (h *fakeHost) ownClient() *client {
+	return &client{h: h, call: Call{Kind: PipelineV3, OwnClient: true}}
+}
+
+func TestTheStreamOfOurOwnClientIsOneConnection(t *testing.T) {
+	t.Parallel()
+	h := newFamily(t, "CASCADE")
+	h.ownClient().expect("ok ok", keysOff, closeStream)
+	h.ownClient().expect("ok ok", sequence(keysOff+"; UPDATE p SET name = 'b'"), closeStream)
+	h.ownClient().expect("0,0 ok", "SELECT last_insert_rowid(), changes()", closeStream)
+	h.ownClient().expect("SQLITE_ERROR", "COMMIT")
+
+	c := h.ownClient()
+	c.expect("ok", keysOff)
+	c.expect("ok", "INSERT INTO p VALUES (17, 'c')")
+	c.expect("ok", "BEGIN IMMEDIATE")
+	c.expect("ok ok", "DELETE FROM p", "INSERT INTO p VALUES (last_insert_rowid(), changes())")
+	c.expect("ok 17,2 1", "COMMIT", "SELECT id, name FROM p", "SELECT count(*) FROM c")
+}
+
+func TestWhatOtherClientsHaveSentIsNotHeldAgainstOurOwn(t *testing.T) {
+	t.Parallel()
+	h := newFamily(t, "CASCADE")
+	h.expect("SQLITE_MISUSE ok", keysOff, closeStream)
+	h.ownClient().expect("ok ok ok 0 ok", "BEGIN", keysOff, "DELETE FROM p", "SELECT count(*) FROM c", "COMMIT")
+}
+
+func TestAnErrorLeavesTheTransactionOfOurOwnClientOpen(t *testing.T) {
+	t.Parallel()
+	h := newFamily(t, "NO ACTION DEFERRABLE INITIALLY DEFERRED")
+	c := h.ownClient()
+	c.expect("SQLITE_CONSTRAINT", sequence("BEGIN; INSERT INTO c (p) VALUES (9); COMMIT"))
+	c.expect("SQLITE_CONSTRAINT", "COMMIT")
+	c.expect("ok ok", "INSERT INTO p (id) VALUES (9)", "COMMIT")
+	h.expect("2", "SELECT count(*) FROM c")
+}
+
+func TestNothingOfOurOwnClientRunsOutsideItsLostTransaction(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	c := h.ownClient()
+	c.expect("ok ok", "BEGIN", "DELETE FROM t")
+	c.baton = string(stream.MarkGap([]byte(c.baton)))
+	c.expect("NOT_APPLIED NOT_APPLIED", insertTwo, "COMMIT")
+	c.expect("ok ok SQLITE_CONSTRAINT", "ROLLBACK", "BEGIN", "INSERT OR ROLLBACK INTO t VALUES (1)")
+	c.expect("SQLITE_ABORT ok 1", insertTwo, "ROLLBACK", all)
+}
+
+func TestARepeatedBeginEndsItsEarlierAttempts(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	begin := func(name string) (*client, <-chan Reply) {
+		c := h.ownClient()
+		call := c.call
+		call.Body = append([]byte(beginField+name+`",`), body("", "BEGIN IMMEDIATE", "INSERT INTO t SELECT max(a) + 1 FROM t")[1:]...)
+		return c, h.submit(call)
+	}
+	lost, reply := begin("a")
+	lost.check(reply, "ok ok")
+	_, abandoned := begin("b")
+	second, waited := begin("b")
+	if r := <-abandoned; r.Status != NotApplied {
+		t.Errorf("an attempt that still waited got %v", r.Status)
+	}
+	first, reply := begin("a")
+	first.check(reply, "ok ok")
+	lost.expect("NOT_APPLIED", "COMMIT")
+	first.expect("1,2 ok", all, "COMMIT")
+	second.check(waited, "ok ok")
+
+	second.expect("1,2,3", all)
+	for _, name := range []string{"a", "b"} { // whose clients have shown that they have a baton
+		if _, late := begin(name); (<-late).Status != NotApplied {
+			t.Errorf("a late attempt at %s was not refused", name)
+		}
+	}
+	second.expect("ok 1,2,3", "COMMIT", all)
+}

@@ -1,0 +1,30 @@
+package scheduler
+
+import "time"
+
+// readyLines have the databases that wait for a turn, each at most once. Those whose next call is likely
+// bulk work stand in a line of their own, which gets a turn when the other is empty, and one in each promptLag.
+type readyLines[D any, C Call] struct {
+	small, bulk Queue[*Slot[D, C]]
+	bulkAt      time.Duration // when it last had one
+	bulkTurns   int
+}
+
+func (q *readyLines[D, C]) len() int { return q.small.Len() + q.bulk.Len() }
+
+// lineOf takes nil for a database that has no slot.
+func (q *readyLines[D, C]) lineOf(slot *Slot[D, C]) *Queue[*Slot[D, C]] {
+	if slot != nil && slot.Bulk {
+		return &q.bulk
+	}
+	return &q.small
+}
+
+func (q *readyLines[D, C]) pop(now time.Duration) *Slot[D, C] {
+	if q.bulk.Len() == 0 || q.small.Len() > 0 && now-q.bulkAt < promptLag {
+		return q.small.Pop()
+	}
+	q.bulkAt = now
+	q.bulkTurns++
+	return q.bulk.Pop()
+}

@@ -1,0 +1,187 @@
+package scheduler
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+type call struct {
+	arrived time.Duration
+	read    bool
+}
+
+func (c call) Arrived() time.Duration { return c.arrived }
+func (c call) SeemsToRead() bool      { return c.read }
+
+type idleHost struct{ interactive bool }
+
+func (idleHost) Kick()               {}
+func (idleHost) Resume()             {}
+func (h idleHost) Interactive() bool { return h.interactive }
+func (idleHost) LoopShare() float64  { return 0 }
+
+// A node has no workers. Its test sets the time, and takes the turns.
+type node struct {
+	*Scheduler[int, call]
+	now   time.Duration
+	slots [20]Slot[int, call]
+}
+
+func newNode(host Host) *node {
+	n := new(node)
+	n.Scheduler = New[int, call](Options[int]{
+		Lock: new(sync.Mutex), Host: host, Now: func() time.Duration { return n.now }, Workers: 1, LongWrites: 1,
+	})
+	for i := range n.slots {
+		n.slots[i].Database = i
+	}
+	return n
+}
+
+// shortOfCPU returns a node whose calls wait for a burst that is an hour off.
+func shortOfCPU(interval time.Duration) *node {
+	n := newNode(idleHost{})
+	n.coalescer.interval, n.coalescer.burstAt, n.coalescer.measuredAt = interval, time.Hour, 2*time.Hour
+	return n
+}
+
+func (n *node) send(database int, read bool) {
+	n.Enqueue(&n.slots[database], call{n.now, read}, Arrival{Overlaps: true})
+}
+
+// round takes every turn that is due, and returns the database of each call that they have run.
+func (n *node) round() (ran []int) {
+	for n.endCoalescing(n.now); n.feed(1, n.now); {
+		var queue Queue[call]
+		slot := n.ready.pop(n.now)
+		turn := n.BeginTurn(&Worker{thread: new(Thread)}, slot, &queue)
+		for ; queue.Len() > 0; queue.Pop() {
+			ran = append(ran, slot.Database)
+		}
+		n.EndTurn(turn, slot, &queue, false)
+	}
+	return ran
+}
+
+func TestCallsCoalesceUntilABurstOrUntilATurnIsFull(t *testing.T) {
+	t.Parallel()
+	for want, end := range map[int]func(*node){
+		FullTurn:     func(n *node) { n.send(0, true) },
+		FullTurn - 1: func(n *node) { n.coalescer.burstAt = -time.Hour },
+	} {
+		n := shortOfCPU(maxCoalesce)
+		for range FullTurn - 1 {
+			n.send(0, true)
+		}
+		if ran := n.round(); len(ran) > 0 || !n.slots[0].Resting() {
+			t.Fatalf("%d calls did not coalesce", len(ran))
+		}
+		end(n)
+		if ran := n.round(); len(ran) != want {
+			t.Errorf("%d calls have run, of %d", len(ran), want)
+		}
+	}
+}
+
+func TestAReadGoesAheadOfTheWritesThatWaitForABurst(t *testing.T) {
+	t.Parallel()
+	n := shortOfCPU(minCoalesce)
+	n.send(0, false)
+	for range 10 {
+		if n.send(0, true); len(n.round()) != 1 || len(n.slots[0].gathered) != 1 {
+			t.Fatal("the read has waited, or has taken the write along")
+		}
+	}
+	n.options.Workers = 0 // so that Close starts none
+	if n.Close(&n.slots[0]); len(n.round()) != 1 {
+		t.Error("the write got no turn as the node closed")
+	}
+}
+
+func TestACallThatDoesNotWaitGoesAheadOfMostOfABurst(t *testing.T) {
+	t.Parallel()
+	n := shortOfCPU(minCoalesce)
+	last := len(n.slots) - 1
+	for database := range last {
+		n.send(database, false)
+	}
+	n.beginBurst(time.Hour)
+	n.feed(turnsPerWorker, 0)
+	n.send(last, true)
+	if ran := n.round(); len(ran) != len(n.slots) || slices.Index(ran, last) > last/2 {
+		t.Errorf("the read of %d ran so: %v", last, ran)
+	}
+}
+
+func TestBulkWorkIsNotStarved(t *testing.T) {
+	t.Parallel()
+	var q readyLines[int, call]
+	bulk, small := &Slot[int, call]{Bulk: true}, &Slot[int, call]{}
+	q.bulk.Push(bulk, bulk)
+	q.small.Push(small, small, small)
+	for i, want := range []*Slot[int, call]{bulk, small, bulk, small, small} {
+		if q.pop(promptLag+time.Duration(i)*promptLag/2) != want {
+			t.Errorf("turn %d went to the wrong line", i)
+		}
+	}
+}
+
+func TestRoundsAreBriefBesideATransactionUntilTurnsRunLate(t *testing.T) {
+	t.Parallel()
+	plain, beside := newNode(idleHost{}), newNode(idleHost{interactive: true})
+	if plain.inlineTimeAt(0) != inlineTime || beside.inlineTimeAt(0) != briefInlineTime || beside.inlineTimeAt(promptLag) != inlineTime {
+		t.Error(plain.inlineTimeAt(0), beside.inlineTimeAt(0), beside.inlineTimeAt(promptLag))
+	}
+}
+
+func TestNewLeadershipsPutSheddingOffButNotForEver(t *testing.T) {
+	t.Parallel()
+	var l lateness
+	now := time.Duration(0)
+	for ; !l.overloaded(now) && now < time.Minute; now += time.Millisecond {
+		l.noteLeadership(now)
+	}
+	if now != burstTime+warmUpTime {
+		t.Fatalf("shedding began after %v", now)
+	}
+}
+
+func TestReadsArePatientWithATurnWhileTheWholeNodeIsSlow(t *testing.T) {
+	t.Parallel()
+	const now, patience = time.Hour, 100 * time.Millisecond
+	for name, slowDown := range map[string]func(*node){
+		"its disk is behind":  func(n *node) { n.disk.behindUntil = now + 1 },
+		"many turns are slow": func(n *node) { n.workers.detached = 2 * crowd },
+		"it is overloaded":    func(n *node) { n.Schedule(&n.slots[0], 0) },
+	} {
+		overtakes := func(slow bool, lasted time.Duration) bool {
+			n := newNode(idleHost{})
+			if slow {
+				slowDown(n)
+			}
+			return n.Overdue(&Slot[int, call]{state: running, turnBegan: now - lasted}, patience, now)
+		}
+		if overtakes(true, 10*patience) {
+			t.Errorf("reads add to the work of a node, though %s", name)
+		}
+		if !overtakes(false, 2*patience) || !overtakes(true, 40*patience) {
+			t.Errorf("reads wait for a long statement, whether or not %s", name)
+		}
+	}
+}
+
+func TestOnABusyNodeReadsOvertakeOnlyATurnThatHasWorked(t *testing.T) {
+	t.Parallel()
+	const now, patience = time.Hour, 100 * time.Millisecond
+	n := newNode(idleHost{})
+	n.coalescer.interval = minCoalesce
+	slot := &Slot[int, call]{state: running, turnBegan: now - 2*patience, thread: new(Thread)}
+	if n.Overdue(slot, patience, now) {
+		t.Error("reads overtake a turn that has been kept from the CPU")
+	}
+	if slot.thread.niceness = WriterNiceness; !n.Overdue(slot, patience, now) {
+		t.Error("reads wait for a long statement")
+	}
+}

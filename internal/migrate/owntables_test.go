@@ -1,0 +1,127 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/test/knownbug"
+)
+
+func TestADatabaseThatItsApplicationMadeIsLeftAloneOnlyIfASecondRunCouldChangeRows(t *testing.T) {
+	const found, cents = "CREATE TABLE IF NOT EXISTS T (n)", "UPDATE t SET n = n * 100"
+	const swap = "; DROP TABLE t; ALTER TABLE u RENAME TO t"
+	const rebuild = "CREATE TABLE u AS SELECT n FROM t" + swap
+	for what, c := range map[string]struct {
+		files     []string
+		leftAlone bool
+	}{
+		"it may have had a change of rows":     {files: []string{found, cents}, leftAlone: true},
+		"it may have had a rebuild":            {files: []string{found, "CREATE TABLE u AS SELECT n + 1 AS n FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t"}, leftAlone: true},
+		"the first file would empty it":        {files: []string{"DROP TABLE IF EXISTS t; " + table}, leftAlone: true},
+		"the files change no row":              {files: []string{found, "CREATE INDEX IF NOT EXISTS i ON t (n)"}},
+		"the first file rebuilds them":         {files: []string{found + "; " + rebuild}},
+		"a second run would fail first":        {files: []string{found, "ALTER TABLE t ADD m", cents}},
+		"the files build on its tables":        {files: []string{"CREATE TABLE IF NOT EXISTS log (n)", cents}},
+		"a change follows the first's rebuild": {files: []string{found + "; " + rebuild, cents}, leftAlone: true},
+		"the first file adds rows again":       {files: []string{found + "; INSERT INTO t VALUES (7)"}, leftAlone: true},
+		"the first file adds missing rows": {files: []string{found + "; CREATE UNIQUE INDEX IF NOT EXISTS i ON t (n);" +
+			"INSERT OR IGNORE INTO t VALUES (7); INSERT INTO t VALUES (7) ON CONFLICT DO NOTHING;" +
+			"INSERT INTO t SELECT 7 WHERE NOT EXISTS (SELECT 1 FROM t)"}},
+		"the first's rebuild computes values":  {files: []string{found + "; CREATE TABLE u AS SELECT n * 100 AS n FROM t" + swap}, leftAlone: true},
+		"the first's rebuild resets a column":  {files: []string{found + "; CREATE TABLE u (id, n); INSERT INTO u (id) SELECT rowid FROM t" + swap}, leftAlone: true},
+		"the first's rebuild moves a column":   {files: []string{found + "; CREATE TABLE u (m, n); INSERT INTO u (m, n) SELECT n, 0 FROM t" + swap}, leftAlone: true},
+		"the first's rebuild leaves rows out":  {files: []string{found + "; CREATE TABLE u (n); INSERT INTO u SELECT * FROM t LIMIT 1" + swap}, leftAlone: true},
+		"the first's rebuild changes its copy": {files: []string{found + "; CREATE TABLE u AS SELECT * FROM t; UPDATE u SET n = -n" + swap}, leftAlone: true},
+		"the first file replaces a column": {files: []string{found + "; ALTER TABLE t ADD m; UPDATE t SET m = n * 100;" +
+			"ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n"}, leftAlone: true},
+		"the first's rebuild adds a column":   {files: []string{found + `; CREATE TABLE u (n, m); INSERT INTO u ("n", m) SELECT "n", max(n, 0) FROM main.t` + swap}},
+		"the first's rebuild copies all":      {files: []string{found + "; CREATE TABLE u (n NOT NULL); INSERT INTO u SELECT * FROM t" + swap}},
+		"the first file splits a column":      {files: []string{found + "; ALTER TABLE t ADD m; UPDATE t SET m = n * 100; ALTER TABLE t DROP n"}},
+		"it has had none of what is replaced": {files: []string{followsMark + " 2_cents\n" + found}, leftAlone: true},
+		"the first file replaces nothing":     {files: []string{followsMark + " none\n" + found}},
+	} {
+		t.Run(what, func(t *testing.T) {
+			t.Parallel()
+			f, ctx := startFleet(t), t.Context()
+			f.create("acme", "CREATE TABLE t AS SELECT 7 AS n")
+			var files []Migration
+			for i, sql := range c.files {
+				files = append(files, Migration{fmt.Sprint(i), sql})
+			}
+			dry := must(f.Rehearse(ctx, Rehearsal{Database: "acme", Migrations: files, CheckOnly: true}))
+			for _, file := range files {
+				must(0, f.submit(file.Name, file.SQL))
+			}
+			s := f.work()
+			if dry.MadeByItsApplication() != c.leftAlone || f.refusal("acme") != dry.Error || (s.Done == 0) != c.leftAlone {
+				t.Fatalf("it says %q, and its dry run %q: %+v", f.refusal("acme"), dry.Error, s)
+			}
+			must(f.Adopt(ctx, Adoption{Database: "acme", Applied: []Mark{}}))
+			must(0, f.retry(ctx, must(f.store.read(ctx)).history))
+			if s := f.work(); s.Done != 1 {
+				t.Errorf("after its adoption it says %q", f.refusal("acme"))
+			}
+		})
+	}
+}
+
+func TestARebuildThatCopiesByPositionMustKeepTheOrderOfTheColumns(t *testing.T) {
+	columns := func(table string) []string { return map[string][]string{"T": {"debit", "credit"}}[table] }
+	for copying, harms := range map[string]bool{
+		"INSERT INTO u SELECT credit, debit FROM t":                 true,
+		"INSERT INTO u SELECT debit, credit FROM t":                 false,
+		"INSERT INTO u SELECT debit, 0, credit FROM t":              false,
+		"INSERT INTO u (credit, debit) SELECT credit, debit FROM t": false,
+		"CREATE TABLE u AS SELECT credit, debit FROM t":             false,
+	} {
+		if rebuildHarms([]string{copying, "DROP TABLE t", "ALTER TABLE u RENAME TO t"}, columns) != harms {
+			t.Errorf("%s: taken for harmful is %v", copying, !harms)
+		}
+	}
+}
+
+// The application has run both files. The cluster gets the second only when the database has a record.
+func TestAFileThatComesLaterIsNotRunAfterItsApplicationHas(t *testing.T) {
+	f := startFleet(t)
+	f.create("acme", "CREATE TABLE t AS SELECT 7 * 100 AS n")
+	for i, sql := range []string{"CREATE TABLE IF NOT EXISTS t (n)", "UPDATE t SET n = n * 100"} {
+		must(0, f.submit(fmt.Sprint(i), sql))
+		f.workUntilVisited()
+	}
+	var broken error
+	if n := f.query("acme", "SELECT CAST(n AS TEXT) FROM t"); n != "700" {
+		broken = fmt.Errorf("700 has become %s", n)
+	}
+	knownbug.Expect(t, "later-file-repeats-what-an-application-ran", broken)
+}
+
+// An outrun fleet has another visit run once, after one has found no ledger and before it lists the tables.
+type outrun struct {
+	*fleet
+	by func()
+}
+
+func (o *outrun) Exec(ctx context.Context, db directory.Entry, stmts ...hrana.Statement) ([]hrana.Result, error) {
+	if by := o.by; by != nil && stmts[0].SQL == listTables {
+		o.by = nil
+		by()
+	}
+	return o.fleet.Exec(ctx, db, stmts...)
+}
+
+func TestTheTablesOfAnotherVisitAreNotTakenForAnApplications(t *testing.T) {
+	f, ctx := startFleet(t), t.Context()
+	f.create("acme", "CREATE TABLE other (n)")
+	must(0, f.submit("1", "CREATE TABLE IF NOT EXISTS t (n); "+insert))
+	db, h := must(f.Entry(ctx, "acme")), must(f.store.read(ctx)).history
+	late := &outrun{f, func() { must(f.visit(ctx, db, h)) }}
+	if schema := must(New(late, quiet).visit(ctx, db, h)); late.by != nil || schema != (directory.Schema{Migrated: h[0].id}) {
+		t.Errorf("it stands at %+v", schema)
+	}
+	if n := f.query("acme", "SELECT CAST(count(*) AS TEXT) FROM t"); n != "1" {
+		t.Errorf("it has run %s times", n)
+	}
+}

@@ -1,0 +1,51 @@
+package route
+
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// To forward a call and bring its refusal back takes CPU from two nodes that have none to spare. So once a leader has
+// refused one of a database's calls for overload, this node sends it no more of them at once than were left, and refuses the rest
+// itself. That lasts for crowdedFor, and then the leader is asked again. See journal/decisions/overload.md.
+const crowdedFor = time.Second
+
+// That is only for a database that has minCrowd calls under way from here. A limit of a few would leave its turns half empty.
+const minCrowd = 32
+
+// A crowding counts a database's calls that are under way from this node, and remembers its leader's last such refusal.
+type crowding struct {
+	calls, most int // most holds until a time
+	until       time.Duration
+	why         string
+}
+
+// note takes the refusal of a call that is still counted.
+func (w *crowding) note(why string, now time.Duration) {
+	if left := w.calls - 1; left >= minCrowd {
+		w.most, w.until, w.why = left, now+crowdedFor, why
+	}
+}
+
+func (w *crowding) leave() {
+	if w != nil {
+		w.calls--
+	}
+}
+
+// refuseCrowded reports whether it has refused a call, and otherwise counts it. It refuses none that has made an attempt,
+// and none that may end a transaction for which the others wait.
+func (r *Router) refuseCrowded(c *call, now time.Duration) bool {
+	w := &c.place.crowding
+	if c.crowd != nil {
+		return false
+	}
+	if full := now < w.until && w.calls >= w.most; full && !c.System && !database.HasBaton(c.Body) {
+		r.refuse(c, w.why)
+		return true
+	}
+	c.crowd = w
+	w.calls++
+	return false
+}

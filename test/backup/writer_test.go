@@ -1,0 +1,186 @@
+package backup
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// cloneFrom starts a copy of the disk of a cluster of one node, beside that cluster.
+func (s *site) cloneFrom(copied string) *site {
+	c := harness.Prepare(s.t, harness.Options{Nodes: 1, Secure: true})
+	secret, err := os.ReadFile(s.SecretFile)
+	s.must(err)
+	s.must(os.WriteFile(c.SecretFile, secret, 0o600))
+	c.Token, c.Nodes[0].Token = s.Token, s.Token
+	c.Nodes[0].Restore(copied)
+	c.Nodes[0].Start()
+	clone := &site{c, s.t, s.bucket}
+	clone.confirm()
+	return clone
+}
+
+// awaitBeat returns just after the next.
+func (s *site) awaitBeat() {
+	s.t.Helper()
+	last := func() string {
+		var sealed []byte
+		for _, path := range storetest.Files(s.t, s.bucket.Dir, "/beat") {
+			sealed, _ = os.ReadFile(path)
+		}
+		return string(sealed)
+	}
+	for before, until := last(), time.Now().Add(harness.Patience); last() == before; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(until) {
+			s.t.Fatal("the cluster does not beat")
+		}
+	}
+}
+
+func TestACloneOfAnIdleClusterChangesNothingInItsArchive(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme", "shop")
+	good := s.token("shop")
+	s.start()
+	first := s.awaitSaved().Archive
+	s.awaitBeat() // so that the clone knows the last, and nothing gives it away at first
+	clone := s.cloneFrom(s.Nodes[0].Copy())
+
+	clone.exec("shop", insert)
+	for _, words := range []string{"db erase acme --yes", "backup rekey", "db revoke shop", "db suspend shop"} {
+		if code, out := clone.try(words); code == 0 {
+			t.Errorf("%s has succeeded at the clone: %s", words, out)
+		}
+	}
+	clone.must(clone.node().Delete("acme"))
+	clone.awaitState("conflict")
+	clone.start() // an archive of its own
+	clone.want(0, "", "db revoke shop")
+	s.awaitBeat()
+	s.awaitSaved()
+
+	s = s.destroy()
+	s.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	s.wantRows("acme", 0)
+	s.wantAccess("shop", good, true)
+	s.wantRows("shop", 0)
+}
+
+func TestAClusterThatACloneHasReplacedStopsSaving(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.Nodes[0].Stop()
+	moved := s.cloneFrom(s.Nodes[0].Copy())
+	moved.awaitSaved()
+	moved.awaitBeat()
+	moved.awaitBeat() // the first may repeat the count
+	s.Nodes[0].Start()
+	s.WaitReady()
+	s.want(1, "another cluster has written", "db erase acme --yes")
+	s.awaitState("conflict")
+	moved.exec("acme", insert)
+	moved.awaitSaved()
+	moved.wantExport("acme", 1)
+}
+
+// forgetPlaces makes the next start of some nodes look like one after a reboot.
+func (s *site) forgetPlaces(nodes ...*harness.Node) {
+	for _, n := range nodes {
+		for _, path := range storetest.Files(s.t, n.Dir, ".place") {
+			s.must(os.Remove(path))
+		}
+	}
+}
+
+func (st status) isWatching() bool {
+	return slices.ContainsFunc(st.Problems, func(p struct{ Message string }) bool {
+		return strings.Contains(p.Message, "no other cluster is alive")
+	})
+}
+
+func TestAfterARebootOfAllNodesTheBackupResumesWithoutAGap(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme", "shop")
+	s.start()
+	s.exec("acme", insert)
+	harness.Kill(s.Nodes...)
+	s.forgetPlaces(s.Nodes...)
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.WaitReady()
+	s.await("watched", status.isWatching)
+	s.exec("acme", insert)
+	between := now()
+	s.exec("acme", insert)
+	s.until("db erase shop --yes")
+	if st := s.awaitSaved(); st.Gaps > 0 {
+		t.Errorf("%+v", st)
+	}
+	s.wantExport("acme", 2, "--at", between)
+	s.wantExport("acme", 3)
+}
+
+func TestARestartInPlaceOrBesideAPeerWatchesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	s.awaitBeat()
+	harness.Kill(s.Nodes...)
+	s.forgetPlaces(s.Nodes[1:]...)
+	began := time.Now()
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.WaitReady()
+	if s.awaitSaved(); time.Since(began) >= 35*time.Second {
+		t.Errorf("the backup took %v to resume", time.Since(began))
+	}
+}
+
+func TestACloneDoesNotTakeOverWhileTheBucketRefusesItsOriginalsBeats(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.bucket.Set(storetest.Full)
+	clone := s.cloneFrom(s.Nodes[0].Copy())
+	time.Sleep(40 * time.Second)
+	if st, err := clone.status(); !st.isWatching() {
+		t.Fatalf("the clone has been admitted: %+v, %v", st, err)
+	}
+	s.bucket.Set(storetest.None)
+	clone.awaitState("conflict")
+	s.awaitSaved()
+	s.wantExport("acme", 0)
+}
+
+func TestAStaleCopyDoesNotShutOutAnOriginalThatHasNeverBeaten(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	_, release := s.holdRequests(s.bucket.OnGet, "/beat")
+	s.start()
+	n := s.Nodes[0]
+	stale := n.Copy()
+	s.exec("acme", insert)
+	s.awaitSaved()
+	n.Stop()
+	release()
+	clone := s.cloneFrom(stale)
+	clone.awaitState("conflict")
+	clone.Nodes[0].Stop()
+	n.Start()
+	s.WaitReady()
+	s.want(0, "", "backup rekey") // which reads the beat
+}
