@@ -152,6 +152,7 @@ func (c *Cluster) Join(ctx context.Context) (*Node, error) {
 func (c *Cluster) Leave() error {
 	n := c.Nodes[len(c.Nodes)-1]
 	c.Nodes = c.Nodes[:len(c.Nodes)-1]
+	defer n.releasePorts()
 	return errors.Join(n.Kill(), c.Machines.Remove(n.machine), n.Wipe())
 }
 
@@ -180,6 +181,9 @@ func (c *Cluster) Lend(cpus []int) error {
 // Close kills whichever nodes still run. Their data stays, unless they have disks of their own.
 func (c *Cluster) Close() error {
 	_ = c.Each((*Node).Kill) // it fails only if the process had already ended
+	for _, n := range c.Nodes {
+		n.releasePorts()
+	}
 	return c.Machines.Close()
 }
 
@@ -191,17 +195,17 @@ func (c *Cluster) path(name string) string { return filepath.Join(c.o.Dir, name)
 func (c *Cluster) newNode() (_ *Node, err error) {
 	i := len(c.Nodes)
 	n := &Node{Name: fmt.Sprintf("n%d", i+1), cluster: c}
-	if err := n.choosePorts(); err != nil {
-		return nil, err
-	}
-	if c.o.Port != 0 {
-		n.httpPort = c.o.Port + i
-	}
-	// Whatever else listens there would answer /readyz, and then be given this cluster's load.
-	for _, port := range []int{n.httpPort, n.peerPort} {
-		if err := checkFree(port); err != nil {
-			return nil, fmt.Errorf("%s cannot have its port: %w", n.Name, err)
+	defer func() {
+		if err != nil {
+			n.releasePorts()
 		}
+	}()
+	httpPort := 0
+	if c.o.Port != 0 {
+		httpPort = c.o.Port + i
+	}
+	if err := n.claimPorts(n.file(".ports"), httpPort); err != nil {
+		return nil, fmt.Errorf("%s cannot have its port: %w", n.Name, err)
 	}
 	if c.o.Zones > 0 {
 		n.zone = fmt.Sprintf("zone%d", 1+i%c.o.Zones)

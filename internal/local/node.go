@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -21,13 +20,13 @@ type Node struct {
 	Name string
 	URL  string
 
-	cluster            *Cluster
-	httpPort, peerPort int
-	zone               string // empty: none
-	membership         string // --init or --join
-	cpus               []int  // nil if it is not pinned
-	process            *process
-	machine            *Machine
+	ports
+	cluster    *Cluster
+	zone       string // empty: none
+	membership string // --init or --join
+	cpus       []int  // nil if it is not pinned
+	process    *process
+	machine    *Machine
 }
 
 type process struct {
@@ -36,8 +35,6 @@ type process struct {
 	exited chan struct{} // closed once err is set
 	err    error
 }
-
-func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
 func (n *Node) peer() string { return loopback(n.peerPort) }
 
@@ -70,42 +67,6 @@ func (n *Node) String() string {
 		s += fmt.Sprintf("  cpu %s", CPUs(n.cpus))
 	}
 	return s
-}
-
-// choosePorts picks ports once for the life of the directory, since peers remember them.
-func (n *Node) choosePorts() error {
-	path := n.file(".ports")
-	if text, err := os.ReadFile(path); err == nil {
-		_, err = fmt.Sscan(string(text), &n.httpPort, &n.peerPort)
-		return err
-	}
-	n.httpPort, n.peerPort = freePort(), freePort()
-	return os.WriteFile(path, fmt.Appendln(nil, n.httpPort, n.peerPort), 0o644)
-}
-
-// Ports come from below the range for outgoing connections, which could otherwise take the
-// port of a node while it is down. They count up, so that none is handed out twice.
-var (
-	firstPort  = rand.Int64N(20_000)
-	portsTried atomic.Int64
-)
-
-func freePort() (port int) {
-	for range 1000 {
-		port = int(10_000 + (firstPort+portsTried.Add(1))%20_000)
-		if checkFree(port) == nil {
-			break
-		}
-	}
-	return port // if none was free, the caller's check says why
-}
-
-func checkFree(port int) error {
-	l, err := net.Listen("tcp", loopback(port))
-	if err != nil {
-		return err
-	}
-	return l.Close()
 }
 
 func (n *Node) command() *exec.Cmd {
