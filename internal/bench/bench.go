@@ -126,8 +126,8 @@ func (r *run) play(ctx context.Context, steps []step) error {
 				s.rate = int(best.Rate)
 			}
 		}
-		if i == 0 && !s.quiet && s.before == nil && r.WarmUp >= time.Second {
-			r.phase(ctx, step{scenario{rate: s.rate, length: r.WarmUp}, "warm-up", s.mix})
+		if i == 0 && r.next.IsZero() && r.warmsUp(s) {
+			r.phase(ctx, step{scenario{rate: s.rate, length: r.WarmUp}, warmUp, s.mix})
 		}
 		switch s.name {
 		case search:
@@ -142,6 +142,8 @@ func (r *run) play(ctx context.Context, steps []step) error {
 	}
 	return errors.Join(context.Cause(ctx), r.system.Relax(), r.system.Machines().Lift())
 }
+
+func (r *run) warmsUp(s step) bool { return !s.quiet && s.before == nil && r.WarmUp >= time.Second }
 
 // search brackets the highest rate that holds, and then halves the bracket until it is 5% wide.
 func (r *run) search(ctx context.Context, s step) {

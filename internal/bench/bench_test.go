@@ -113,6 +113,71 @@ func TestSearchFindsTheCapacityFromEitherSide(t *testing.T) {
 	}
 }
 
+// slow answers every call after two seconds, and counts those that were due in each tenth of a second.
+type slow struct {
+	limited
+	start  time.Time
+	mu     sync.Mutex
+	tenths map[int]int
+}
+
+func (s *slow) Send(c *load.Call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tenths[int(c.Due.Sub(s.start)/(100*time.Millisecond))]++
+	time.AfterFunc(2*time.Second, func() { c.End(ledger.OK, 0) })
+}
+
+func TestEachPhaseOfASharedScheduleFollowsItsWarmUpWithoutAGap(t *testing.T) {
+	for late, first := range map[time.Duration]int{0: 0, 1500 * time.Millisecond: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			system := &slow{start: time.Now().Add(time.Minute), tenths: map[int]int{}}
+			c := Default("fake")
+			c.Rates, c.Duration, c.WarmUp, c.StartAt = []int{1000, 2000}, length*time.Second, 3*time.Second, system.start.Unix()
+			firm := ledger.NewFirm("firm", 0)
+			firm.Weight = 1
+			r := &run{
+				Config: c, system: &unready{system, system.start.Add(late)}, progress: newProgress(io.Discard),
+				report: new(report.Report), busy: []*ledger.Firm{firm},
+			}
+			steps, err := c.plan()
+			if err = errors.Join(err, r.play(t.Context(), steps)); err != nil {
+				t.Fatal(err)
+			}
+			got, recorded, sent := "", int64(0), 0
+			for _, p := range r.report.Phases {
+				got += fmt.Sprintf("%s@%v/%d ", p.Name, p.Rate, len(p.Seconds))
+				total := report.Total(p.Seconds)
+				recorded += total.Writes.OK + total.Reads.OK
+			}
+			if got != fmt.Sprintf("warm-up@1000/%d steady@1000/5 warm-up@2000/3 steady@2000/5 ", 3-first) {
+				t.Errorf("%v late, it played %s", late, got)
+			}
+			for tenth := range 400 {
+				second := tenth / 10
+				loaded := first <= second && second < 8 || 23 <= second && second < 31
+				if sent += system.tenths[tenth]; loaded != (system.tenths[tenth] > 0) {
+					t.Errorf("%v late, tenth %d had %d calls", late, tenth, system.tenths[tenth])
+				}
+			}
+			if int64(sent) != recorded {
+				t.Errorf("%v late, it sent %d calls and recorded %d", late, sent, recorded)
+			}
+		})
+	}
+}
+
+// unready takes until some moment to prepare.
+type unready struct {
+	System
+	until time.Time
+}
+
+func (u *unready) Prepare(context.Context, []*ledger.Firm, float64) error {
+	time.Sleep(time.Until(u.until))
+	return nil
+}
+
 func TestImpossibleRunsAreRefused(t *testing.T) {
 	for phase, possible := range map[string]bool{
 		"steady@100/2s": true, "neighbours": true, "none": true,

@@ -66,7 +66,7 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.IntSliceVar(&c.Rates, "rate", c.Rates,
 		"writes per second; a steady phase runs at each, other phases at the first")
 	f.DurationVar(&c.Duration, "duration", c.Duration, "length of a steady phase")
-	f.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "length of the load before the first phase")
+	f.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "length of the load before the first phase, or with --start-at before each")
 	f.StringSliceVar(&c.Phases, "phases", c.Phases, "what to run, each as [TIMESx]NAME[@RATE][/DURATION]")
 	f.StringVar(&c.Preset, "shape", "", "vary the month end: wide, ordinary-day, large, cold, "+
 		"interactive, one-interactive, reports, pages, reads or zoned")

@@ -31,6 +31,7 @@ const (
 	search  = "search"
 	descend = "descend"
 	ascend  = "ascend"
+	warmUp  = "warm-up"
 	brief   = 30 * time.Second
 	// rest follows a rate that did not hold, so that the next starts without its backlog.
 	rest = 3 * time.Second

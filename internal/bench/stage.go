@@ -51,10 +51,14 @@ func (r *run) phase(ctx context.Context, st step) *report.Phase {
 	if ctx.Err() == nil && s.ctx.Err() != nil {
 		s.result.Error = context.Cause(s.ctx).Error()
 	}
-	s.result.Summarize()
-	r.report.Phases = append(r.report.Phases, s.result)
-	r.progress.finished(s.result)
+	r.record(s.result)
 	return s.result
+}
+
+func (r *run) record(p *report.Phase) {
+	p.Summarize()
+	r.report.Phases = append(r.report.Phases, p)
+	r.progress.finished(p)
 }
 
 func (s *stage) perform() {
@@ -78,6 +82,10 @@ func (s *stage) perform() {
 		runtime.GC()
 	}
 	s.sleep(time.Until(s.next.Add(-time.Second)))
+	if !s.next.IsZero() && s.warmsUp(s.step) {
+		wait := s.warmUp(main, beside)
+		defer wait()
+	}
 	meter := &meter{stage: s, last: map[string]report.Usage{}}
 	meter.read()
 	_, err := s.system.Machines().Usage() // what came before is no part of the phase
@@ -99,6 +107,29 @@ func (s *stage) perform() {
 	if !s.next.IsZero() {
 		s.next = s.next.Add(time.Duration(seconds)*time.Second + interval)
 	}
+}
+
+// warmUp leads into a phase of a shared schedule, in whose intervals the cluster goes idle. It offers the phase's
+// load, puts the phase off until the moment at which that ends, and returns shortly before. The last calls end
+// beside the phase's first, and wait returns once they are on record.
+func (s *stage) warmUp(main load.Flow, beside []load.Flow) (wait func()) {
+	const notice = 500 * time.Millisecond
+	start := s.next
+	if late := time.Since(start); late > 0 { // skip whole seconds, to stay in step with the other generators
+		start = start.Add(late.Truncate(time.Second) + time.Second)
+	}
+	s.next = s.next.Add(s.WarmUp.Truncate(time.Second))
+	stream := load.Offer(s.system, start, main, beside...)
+	s.sleep(time.Until(s.next.Add(-notice)))
+	var ending sync.WaitGroup
+	ending.Go(func() {
+		seconds := stream.Seconds(stream.Stop())
+		s.record(&report.Phase{
+			Name: warmUp, Rate: s.result.Rate, Mix: s.mix, Nodes: map[string]report.Usage{},
+			Seconds: seconds, Stall: report.ToMillis(stream.LongestStall()),
+		})
+	})
+	return ending.Wait
 }
 
 // hold lets the load run into the phase's last second. In a search it gives up as soon as the
