@@ -25,3 +25,8 @@ Links were tunnels with a round trip of 2 ms. All four generators' audits passed
 - **One stall of 0.9 s cost ten seconds.** As 150,000 began, all lost touch with one node. There were 3,850 hand-overs in that phase, and none in the four before.
 - **The kill was not tried**, since 100,000 did not hold without one.
 - The import took 92 s. The audit would have taken 13 minutes beside idle nodes, since each generator checked eight firms at a time. With 128 it took six.
+
+## The next question
+
+Every phase above began cold, and the sample of the CPUs missed the top steps. With a load that runs on from a warm-up, which rate holds, does 150,000 hold for five minutes, and does a kill?
+Is it the node, the tunnel's thread or the host that ends first? That takes five servers of eight cores again, and eight generators of four, so that no generator's own tunnel is the limit.
