@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, scraped as a job named flotilla. docs/alerts.md says what
+# Prometheus rules for one cluster, scraped as a job named flotilla. docs/reference/alerts.md says what
 # each one means, and alerts_test.yml beside this file tests them.
 #
 # flotilla_status_* is the verdict of `flotilla status` at each of up to five nodes. One that is cut

@@ -20,7 +20,7 @@ type Commit struct {
 	Time    time.Time
 	Actor   string // the subject of its token
 	Changes []Change
-	// Event is one of those in docs/feed.md. Resync says that rows may have changed which no commit shows.
+	// Event is one of those in docs/reference/feed.md. Resync says that rows may have changed which no commit shows.
 	Event  string
 	Resync bool
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
-// A model is a cluster in memory that keeps the promises of docs/api.md, for one table. The
+// A model is a cluster in memory that keeps the promises of docs/reference/api.md, for one table. The
 // statement "INSERT ?" adds its argument. A baton is "-" outside a transaction, and else has its
 // number and that of its next call.
 type model struct {

@@ -52,7 +52,7 @@ func newMonthEndCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "month-end",
 		Short: "Post to thousands of ledgers, and audit them afterwards",
-		Long: `Runs the month-end workload of docs/benchmark.md, and then audits every database.
+		Long: `Runs the month-end workload of docs/internals/benchmark.md, and then audits every database.
 
 It starts its own nodes on the first of the CPUs that it may use, one each, and generates the
 load on the rest. With --urls it uses nodes that are already running. The phases are:

@@ -56,7 +56,7 @@ no record of them, needs --applied-through with the last that it has had, or non
 
 An import never changes a database that exists. One that holds just what its file holds counts as
 done, so the same command resumes an interrupted import. One that holds anything else is a failure.
-docs/operations.md shows how to put an export in place of a live database.`,
+docs/reference/operations.md shows how to put an export in place of a live database.`,
 		Example: "  flotilla db import acme acme.db\n  flotilla db import backup/2027-01-31",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: r.run(func(ctx context.Context, args []string) error {

@@ -1,6 +1,6 @@
 // Package bench owns a run of the month-end benchmark: it creates the firms' databases, plays
 // the phases one after another on the loaded system, and audits every database. It sees the
-// system only as a client and an operator do. docs/benchmark.md has the rules.
+// system only as a client and an operator do. docs/internals/benchmark.md has the rules.
 package bench
 
 import (

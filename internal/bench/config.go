@@ -44,7 +44,7 @@ type Config struct {
 	Deferred                      bool
 }
 
-// Default returns the month end as docs/benchmark.md defines it.
+// Default returns the month end as docs/internals/benchmark.md defines it.
 func Default(label string) Config {
 	return Config{
 		Shape: ledger.Shape{Databases: 6000, Busy: 400, Scale: 1},

@@ -125,7 +125,7 @@ func checkSecret(fsys disk.FS, r record.Record, fingerprint string, replaces []s
 			had = "no secret"
 		}
 		return fmt.Errorf("the data directory belongs to a cluster with %s; nothing was changed. "+
-			"To change the secret node by node, see docs/security.md. To change it while all are stopped, "+
+			"To change the secret node by node, see docs/reference/security.md. To change it while all are stopped, "+
 			"start each with --replaces-secret %s", had, old)
 	}
 	log.Warn("changing the data directory's secret", "from", old, "to", cmp.Or(fingerprint, noSecret))

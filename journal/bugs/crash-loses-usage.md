@@ -1,6 +1,6 @@
 # A crash loses the last seconds of usage
 
-Status: fixed as far as reports go, which say what they lack. The loss is [a stated limit](../../docs/tenants.md#usage).
+Status: fixed as far as reports go, which say what they lack. The loss is [a stated limit](../../docs/reference/tenants.md#usage).
 
 **Found by.** It was a known issue.
 

@@ -17,7 +17,7 @@ No rule can mend that. The four see exactly what they would see if the three had
 the directory's majority shows that nobody else has had it. [Nodes that were named as lost](lost-nodes-that-still-run.md) do such harm
 already with the routes that they have cached, or with a majority of the directory; the lookup added to it.
 
-Fencing has not changed that: [three nodes of a cell cannot be fenced](../../docs/guarantees.md#what-no-rescue-can-know). Routes that are kept on disk would serve the same deleted database.
+Fencing has not changed that: [three nodes of a cell cannot be fenced](../../docs/reference/guarantees.md#what-no-rescue-can-know). Routes that are kept on disk would serve the same deleted database.
 So [a poll of the cell](../decisions/cold-routes.md) gives a route only if every node answers.
 
 **Decision.** Without proof, a node waits. That still breaks the promise that each database has its own quorum, so the bug stays open.

@@ -15,7 +15,7 @@ rescue must work. No message passes that could tell either side otherwise. A lea
 renew it for each other. Only the operator can know. In a larger cell, nodes could stop when they do not hear most of it. That would help only while
 fewer than half are named as lost, and would stop databases that have their own majority, which must go on.
 
-**Fix.** That reasoning held for a group alone. A node now needs its keepers for every answer, so the rest of the cell can [fence it](../decisions/rescue.md). If too many keepers are lost with it, that is [a limit of the fault model](../../docs/guarantees.md#what-no-rescue-can-know), and the rescue says so.
+**Fix.** That reasoning held for a group alone. A node now needs its keepers for every answer, so the rest of the cell can [fence it](../decisions/rescue.md). If too many keepers are lost with it, that is [a limit of the fault model](../../docs/reference/guarantees.md#what-no-rescue-can-know), and the rescue says so.
 
 **Test.** `elastic.TestTwoOfFiveThatAreNamedAsLostAnswerNothing`, `TestARescueBesideALiveMajority`, `simulation.TestARescueSaysWhomItCouldNotFence`.
 

@@ -10,7 +10,7 @@ whole directory for a file that 31ebb87 had taken. With that file corrected, eve
 **Cause.** The fixes changed formats, and the rules for a migration. The guides said nothing of either.
 
 **Fix.** They give [the steps from one format to another](../../CHANGELOG.md#from-a-build-with-other-formats), and
-[those that replace all migrations by one](../../docs/migrations.md#starting-afresh), which is made from an export and changes no database that has the schema.
+[those that replace all migrations by one](../../docs/reference/migrations.md#starting-afresh), which is made from an export and changes no database that has the schema.
 Both were followed from a real cluster of 31ebb87, with a file that is now refused, one that now fails and neither, and back again.
 
 **Test.** `cli.TestAnUpgradeGetsPastAMigrationThatIsNowRefused` follows them, with this build on both sides.

@@ -18,7 +18,7 @@ What remains is a deletion during which every survivor was away. No fix is possi
 be had nobody deleted it, and then the rescue must bring the database back. A deletion could only exclude it by waiting for every node, and it must
 work while one is down. The [false 404](false-404-after-a-rescue.md) that such a rescue also brought is fixed.
 
-**Fix.** [The shard is rebuilt once](../decisions/rescue.md), with all that the nodes remember. A deletion that only lost disks knew is [a limit of the fault model](../../docs/guarantees.md#what-no-rescue-can-know). The database then returns under a new id, and no old token opens it.
+**Fix.** [The shard is rebuilt once](../decisions/rescue.md), with all that the nodes remember. A deletion that only lost disks knew is [a limit of the fault model](../../docs/reference/guarantees.md#what-no-rescue-can-know). The database then returns under a new id, and no old token opens it.
 
 **Test.** `simulation.TestARescueAsksEveryNodeAboutDeletions`, `TestADeletionThatOnlyLostDisksKnewOpensNoOldIDOrToken`.
 

@@ -9,7 +9,7 @@ did not kill it; clients without a token were not tried with them.
 
 **Cause.** Each share was bounded without regard to the others, and they added up to over 5 GiB. The collector did not know of SQLite's heap.
 
-**Fix.** Package `memory` is [one account](../../docs/operations.md#memory). The shares that clients can fill at will borrow from it, and their own
+**Fix.** Package `memory` is [one account](../../docs/reference/operations.md#memory). The shares that clients can fill at will borrow from it, and their own
 limits are now only ceilings. Pending changes give way to it. All else is measured, and leaves that much less for those two. The collector's limit
 goes down as SQLite's heap grows.
 

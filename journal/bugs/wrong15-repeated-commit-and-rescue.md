@@ -36,7 +36,7 @@ and the second form then passed that row and 1,500 random runs, of which 7 dropp
 It lacks the wait before each refusal, the calls, a bound on what is stored, and the question in `db rescue`. It would mend only the first row, and only if D
 runs at the refusal and at the rescue. In return a rescue would discard entries of the last replica, on a rule in which any other such gap destroys an acknowledged write.
 
-**Fix.** [The leader records its group's terms in the directory before it refuses](../decisions/rescue.md), and a rescue stops before what they rule out. If that record was on lost disks too, it is [a limit of the fault model](../../docs/guarantees.md#what-no-rescue-can-know).
+**Fix.** [The leader records its group's terms in the directory before it refuses](../decisions/rescue.md), and a rescue stops before what they rule out. If that record was on lost disks too, it is [a limit of the fault model](../../docs/reference/guarantees.md#what-no-rescue-can-know).
 
 **Test.** `elastic.TestARepeatedCommitThatWasRefusedIsNotRescued`, `salvage.TestARescueKeepsEveryWriteThatIsNotRuledOut`.
 

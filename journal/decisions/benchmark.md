@@ -1,6 +1,6 @@
 # The benchmark: a generator that does not flatter, and an audit that scales
 
-The rules are in `docs/benchmark.md`. These are the decisions behind the program.
+The rules are in `docs/internals/benchmark.md`. These are the decisions behind the program.
 
 ## An audit of tens of millions of postings
 

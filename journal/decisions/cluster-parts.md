@@ -30,7 +30,7 @@ with a rescue from one that was away.
 | Give out a name without asking the nodes, after a rescue | 0 | 6 |
 | Destroy a replica that a rescue has dropped | 0 | 5 |
 
-Two of the 40 in the last column also failed with no bug planted. A deleted database had come back, as [the guarantees](../../docs/guarantees.md) allow,
+Two of the 40 in the last column also failed with no bug planted. A deleted database had come back, as [the guarantees](../../docs/reference/guarantees.md) allow,
 and the simulated operator did not yet run a second rescue.
 
 **What it found.** A deletion told the nodes that its caller had looked up and those in the tombstone. If the group had passed through other nodes

@@ -47,7 +47,7 @@ The first two rows looked like a loss of 4 to 13%, and one new run refused 0.45%
 generator there, and the old one's runs differ by more among themselves. A profile showed the rounds unchanged. The last row has
 one generator for both, and shows no difference: medians of 174 and 169 µs.
 
-**A stranger's reading.** A reviewer who had seen only docs/architecture.md said, from one package each, who may start an
+**A stranger's reading.** A reviewer who had seen only docs/internals/architecture.md said, from one package each, who may start an
 election, when the log is freed and when a file is thrown away. The answers were right but incomplete. "Admitted", "stream" and
 "checkpoint" were not defined, and the comments left out clean stops and the deletions at a start. Those are mended.
 

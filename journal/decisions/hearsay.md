@@ -44,7 +44,7 @@ After step 3, the disks of B, C, D and E are the same in both, and only A knows 
 in a cell whose other nodes all serve, and that is promised to need nobody. The same holds if D had dropped B, and kept for it in the moment before it listed it again. Its plain twin is more common: B is off for a day, A dies, D restarts, and B returns.
 
 This rules out serving one history and refusing the other. It does not rule out refusing both, which the last row of the table does, and `--strict-start` too. We kept the promise: the twin needs only ordinary faults, and the loss needs two
-restores, a death and a cut. [The guarantees](../../docs/guarantees.md#restored-disks) state the limit.
+restores, a death and a cut. [The guarantees](../../docs/reference/guarantees.md#restored-disks) state the limit.
 
 Two more cases pass. Hearsay is not passed on, so a third restore, of A, is that of every disk that knew. And D compares positions alone, so it misses a snapshot from a history that an earlier restore of B has ended, if that had got further.
 

@@ -22,5 +22,5 @@ What remains is the design's: peers witness a random boot id and a synced positi
   sees a later one removes the member and adds a learner on the same node.
 
 **Its limit.** A witness stores what it saw with its next log write, at most 50 ms later. A rollback that no
-surviving peer has on disk or in memory cannot be seen; see [docs/guarantees.md](../../docs/guarantees.md).
+surviving peer has on disk or in memory cannot be seen; see [docs/reference/guarantees.md](../../docs/reference/guarantees.md).
 Holding each reply for the witness's sync would close that window at the price of a second sync per write.

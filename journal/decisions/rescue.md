@@ -100,7 +100,7 @@ Each has a test that fails without its fix. All but the third, fifth, seventh, e
 | `--all` advised naming live nodes as lost | They retired together with the node that served it, which was back first | That node retires last |
 | The same advice, just after a power cut | A node that is starting held the question until it knew whether it would wait. It counts as down, so the call was given up after 1 s | It answers at once, and is asked again |
 
-Three things were left, and [the guarantees](../../docs/guarantees.md#what-no-rescue-can-know) name them.
+Three things were left, and [the guarantees](../../docs/reference/guarantees.md#what-no-rescue-can-know) name them.
 
 - **A fence is a promise that a restore can undo.** With one of the three refusing disks restored, and in reach of the two lost nodes only, those answered in ten seeds of ten.
   Letting no unchecked disk keep for others would not be enough, since the disk that succeeds it has forgotten as well.

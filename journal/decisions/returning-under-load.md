@@ -4,7 +4,7 @@
 
 **Method.** Five secure reference nodes at 15,000 writes/s and half size, with a log of 1,850 MiB, on eight CPUs of a machine whose others were overloaded. A write cost 240 to 290 µs there, and single seconds
 missed 150 ms with no fault. Each row is one run, and its fault came within a minute of the load's start or of the last fault's end. Other changes landed between the rows, so they do not show each gain by itself.
-A traced build logged every node's figures each second, and the generator each refusal's message. Times are p99 of the worst 10 s, in ms, over the span that [the fault's bar](../../docs/benchmark.md) covers.
+A traced build logged every node's figures each second, and the generator each refusal's message. Times are p99 of the worst 10 s, in ms, over the span that [the fault's bar](../../docs/internals/benchmark.md) covers.
 
 ## A node returns empty
 

@@ -64,7 +64,7 @@ We did not scale the bound by how quick the syncs are. A volume that is capped b
 
 A transaction holds its database's write lock through seven round trips to its client, so that time bounds the database's rate. Each of
 them also waited for a majority. But nobody else changes the head meanwhile, so after the first statement there is nothing new to confirm.
-[guarantees.md](../../docs/guarantees.md#3-reads-are-linearizable) has the promise. We confirm the first statement and not the `BEGIN`, so that a
+[guarantees.md](../../docs/reference/guarantees.md#3-reads-are-linearizable) has the promise. We confirm the first statement and not the `BEGIN`, so that a
 transaction sees all that was acknowledged before it first looked, as a deferred one does in SQLite. The price: a `BEGIN` at a deposed leader
 is no longer sent on to the new one, and the transaction is lost at its next call. This was
 [taken back later](../bugs/administrator-reads-a-deleted-database.md), and the figures below are from before that.

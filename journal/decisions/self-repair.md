@@ -34,7 +34,7 @@ alternative was a history without a bound.
 
 The price of no order: the simulator's seed 4581 restored an old backup of an *earlier* incarnation of a sole voter,
 after all four of its witnesses had been wiped. The order used to catch that. Now it is an ordinary rollback without a
-witness, which [the guarantees](../../docs/guarantees.md) exclude.
+witness, which [the guarantees](../../docs/reference/guarantees.md) exclude.
 
 **When the old member goes.** The leader used to remove it as soon as another incarnation showed up. That is safe for
 Raft, but from then on the real disk is useless, minutes before anything has been copied. Now the learner is added

@@ -1,6 +1,6 @@
 # Backup, checked from outside
 
-The promises of [the manual](../../docs/backup.md) and of the design were listed first, and tried on real processes with versitygw and with a directory, on two CPUs of a busy machine.
+The promises of [the manual](../../docs/reference/backup.md) and of the design were listed first, and tried on real processes with versitygw and with a directory, on two CPUs of a busy machine.
 Most of the faults below were then suspected from reading the code, and shown with real processes before they were mended. The gap was found by chance, in the run for retention.
 
 ## What was wrong

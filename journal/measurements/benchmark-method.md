@@ -1,6 +1,6 @@
 # The benchmark's method, in detail
 
-What each shape sends, what the report's columns count, and how PostgreSQL is set up. [docs/benchmark.md](../../docs/benchmark.md) has the rules and the commands.
+What each shape sends, what the report's columns count, and how PostgreSQL is set up. [docs/internals/benchmark.md](../../docs/internals/benchmark.md) has the rules and the commands.
 
 ## Transactions
 

@@ -33,7 +33,7 @@ Only the leader knows of revocations, and it saw a call only once the body had a
 call before a token first takes from either budget, and remembers the answer for ten seconds. Small calls over HTTP
 take from neither, and pay nothing.
 
-What is left is in [security.md](../../docs/security.md#what-is-not-defended): three hostile databases can fill a
+What is left is in [security.md](../../docs/reference/security.md#what-is-not-defended): three hostile databases can fill a
 budget, a database's own tokens can use up its shares, and a tenant in a migration's trial can pause it.
 
 ## What held

@@ -63,7 +63,7 @@ Old and new then ran as nodes of one cluster: five secure nodes in memory, 400 d
 | One copy of each node's name, and of a token's issuer | -0.3, within the noise | No |
 
 Not built: compressing forwarded calls. The bytes on the links cost about 7 µs in all, a third of them are deltas, and the quickest compressors take as long for a byte as AES does.
-What would remove 10 µs is not to forward at all, which [our own client](../../docs/clients.md#go) does, and a plain load balancer cannot.
+What would remove 10 µs is not to forward at all, which [our own client](../../docs/guides/application.md#go) does, and a plain load balancer cannot.
 
 ## The other ways in
 

@@ -4,7 +4,7 @@ The runs that the manual and the README used to list. [docs/performance.md](../.
 
 ## At 38b6ab0
 
-Three short runs of each build, side by side, on [reference nodes](../../docs/benchmark.md#reference-nodes), secure, at half size. Every audit passed. Times are in ms.
+Three short runs of each build, side by side, on [reference nodes](../../docs/internals/benchmark.md#reference-nodes), secure, at half size. Every audit passed. Times are in ms.
 
 | | Aim | d1d15c9 | 38b6ab0 |
 |---|---|---|---|
@@ -23,7 +23,7 @@ The rest of this page is of earlier code, whose long runs have not been repeated
 
 ## On a cloud's default volume
 
-[Reference nodes](../../docs/benchmark.md) have one CPU, 3 GB, and a modelled disk of 3,000 operations and 125 MiB a second. Five of them held month end at full size
+[Reference nodes](../../docs/internals/benchmark.md) have one CPU, 3 GB, and a modelled disk of 3,000 operations and 125 MiB a second. Five of them held month end at full size
 in two runs of three, on a quarter of that disk. **On five separate, slower machines they did not: the CPU ran out.** Every audit passed.
 
 ![Twenty minutes at 15,000 writes/s on reference nodes](../plots/reference.svg)
@@ -60,7 +60,7 @@ No audit found a wrong answer.
 
 ## Conditions
 
-The workload and rules are in [benchmark.md](../../docs/benchmark.md): 6,000 databases, 400 busy, 8.25 GB of
+The workload and rules are in [benchmark.md](../../docs/internals/benchmark.md): 6,000 databases, 400 busy, 8.25 GB of
 rows, quiet ones shrunk, each request to a random node. There were three kinds of machine, all virtual.
 
 | | |

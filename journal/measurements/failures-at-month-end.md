@@ -1,7 +1,7 @@
 # One failure at month end: each spike, and its cause
 
 **The problem.** [No fault held](../decisions/restarts-under-load.md) p99 under 150 ms in every 10 s, and its causes had been guessed from the series. The benchmark now judges each fault by
-[its bar](../../docs/benchmark.md), and a throwaway build logged, every 100 ms, each node's calls, syncs, turns, misses, handshakes and collections, beside `perf`.
+[its bar](../../docs/internals/benchmark.md), and a throwaway build logged, every 100 ms, each node's calls, syncs, turns, misses, handshakes and collections, beside `perf`.
 
 ## Where it stands
 

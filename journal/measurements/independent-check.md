@@ -23,7 +23,7 @@ WebSocket requests. Some outwait a pause, and some hang up within milliseconds. 
   returns, and a trigger folds it into a running hash that reads return. The rows in the final *files*, read by the stock
   `sqlite3`, are therefore the order of all writes, and every answer names one point in it. Linearizability is then decided
   exactly, with no search.
-- **Postings** are the month-end load of [benchmark.md](../../docs/benchmark.md), from the check's own generator. Each call is noted
+- **Postings** are the month-end load of [benchmark.md](../../docs/internals/benchmark.md), from the check's own generator. Each call is noted
   in memory, and held against the files by the ledgers' rules; so is every balance that was read (`posting`, `balance`).
   Unlike the benchmark it retries and repeats with its keys, wakes quiet firms, posts with read-only tokens, and now and then
   tries a node that is not ready. `-month-end` runs the benchmark and its audit instead or as well.
@@ -209,7 +209,7 @@ transactions, `TestLongStreams` with 30,368 calls, `TestEchoes`, `TestSmallClust
 | AA | `4445351` | 417 | 25 | 319 s at 300/s, with the race detector in the nodes | 95,793 | 70,394 | Clean |
 
 In Y, `log/` reached 133 MiB four seconds after a majority had returned. The load has writes of 12 MB, and so small a log keeps only 8 MiB for those
-under way, so this fits an exception in [guarantees.md](../../docs/guarantees.md#the-logs-limit). That is not proven, and the run was not repeated.
+under way, so this fits an exception in [guarantees.md](../../docs/reference/guarantees.md#the-logs-limit). That is not proven, and the run was not repeated.
 `contents` failed because the check looked for a firm's books in the crowd's database. Z was stopped in its first minute to mend that, and begun again.
 
 While `TestLongStreams` was written, it differed several times through its stock side: a stale schema, a snapshot that an R*Tree kept, a deferral that

@@ -190,7 +190,7 @@ a document takes nothing off it. [promises-checked.md](promises-checked.md) has 
 
 ## Where the documents of 31ebb87 took a promise back
 
-`G1` to `G6` are the sections of [the guarantees](../../docs/guarantees.md); `cli`, `sec` and `mig` are the guides to clients, security and migrations.
+`G1` to `G6` are the sections of [the guarantees](../../docs/reference/guarantees.md); `cli`, `sec` and `mig` are the guides to clients, security and migrations.
 
 | Id | The promise | What took it back |
 |---|---|---|

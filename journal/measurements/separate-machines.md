@@ -121,7 +121,7 @@ and no hand-over, and no node took another for down. A busy peer now counts as s
 ### Power loss
 
 600 databases, 300 busy (621 MB), 8,000 writes/s for 400 s, then the
-[audit](../../docs/benchmark.md#the-audit). A power loss killed the node without closing its connections, and
+[audit](../../docs/internals/benchmark.md#the-audit). A power loss killed the node without closing its connections, and
 dropped what it had not synced. Each fault came 2 to 6 s after the last had ended, in an order drawn
 beforehand, so some fell during recovery:
 

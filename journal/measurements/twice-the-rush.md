@@ -82,7 +82,7 @@ The garbage's room, up to 640 MiB, comes out of that cache, so a smaller one is 
 
 ## What this does not show
 
-- The phases are far shorter than the ten minutes that [the rules](../../docs/benchmark.md#the-rules) ask of a published figure. No key expired, and backup was off.
+- The phases are far shorter than the ten minutes that [the rules](../../docs/internals/benchmark.md#the-rules) ask of a published figure. No key expired, and backup was off.
 - The kill came after 45 s of load, when d1d15c9's log was still short, which flatters it. It had also made few checkpoints by then, so its bytes for a write are low.
 - The generators differ: the new one paces its TLS handshakes. The two clusters shared the machine's caches and memory.
 - Nothing ran on separate machines, and PostgreSQL was not run.

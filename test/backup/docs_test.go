@@ -14,7 +14,7 @@ import (
 func TestEveryCommandOfTheManual(t *testing.T) {
 	t.Parallel()
 	s, dir := newSite(t, 3), t.TempDir()
-	manual, err := os.ReadFile("../../docs/backup.md")
+	manual, err := os.ReadFile("../../docs/reference/backup.md")
 	s.must(err)
 	s.must(os.Symlink(s.SecretFile, filepath.Join(dir, "secret")))
 	sections := strings.Split(string(manual), "\n## ")[1:]

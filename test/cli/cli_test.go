@@ -180,7 +180,7 @@ func TestNodesAreDrainedAndRemoved(t *testing.T) {
 	}
 }
 
-// This follows docs/operations.md.
+// This follows docs/reference/operations.md.
 func TestRescueAfterTwoDisksAreLost(t *testing.T) {
 	c := harness.Start(t, harness.Options{})
 	o := operator{t, c.Nodes[0]}

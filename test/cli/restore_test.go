@@ -89,7 +89,7 @@ func TestRestoringAClusterAsDocumented(t *testing.T) {
 		proxy := newLossyProxy(t, o.node)
 		proxy.onlyPuts.Store(o == fresh) // an import's reads come in no fixed order with them
 		proxy.loseAnswer(lose)
-		out, ok := follow(t, dir, proxy.URL, procedure(t, "operations.md", heading)[0])
+		out, ok := follow(t, dir, proxy.URL, procedure(t, "reference/operations.md", heading)[0])
 		if ok != wantOK || !strings.Contains(out, text) {
 			t.Fatalf("%s: success is %v; want %q in:\n%s", heading, ok, text, out)
 		}

@@ -70,7 +70,7 @@ func TestAnUndoMayLoseAnyAnswer(t *testing.T) {
 			return follow(t, b.dir, proxy.URL, "export FLOTILLA_TOKEN="+c.Token+"\n"+strings.ReplaceAll(step, "002_drafts", bad))
 		}
 		b.migrate(0, bad, badMigration)
-		steps := procedure(t, "migrations.md", "Undoing a bad migration")
+		steps := procedure(t, "reference/migrations.md", "Undoing a bad migration")
 		lost = false
 		for i, step := range steps {
 			proxy.loseAnswer(round)
@@ -98,7 +98,7 @@ func TestHoldingADatabaseAsDocumented(t *testing.T) {
 	b.want(0, line("db create acme"))
 	b.want(0, line("db export --all", filepath.Join(b.dir, "backup/2027-01-31")))
 	b.migrate(0, "002_drafts", badMigration)
-	step := procedure(t, "migrations.md", "Keeping migrations from one database")[0]
+	step := procedure(t, "reference/migrations.md", "Keeping migrations from one database")[0]
 	proxy := newLossyProxy(t, b.node)
 	for _, nth := range []int{1, 2, 3, 4, 0} {
 		proxy.loseAnswer(nth)

@@ -41,7 +41,7 @@ func TestAnUpgradeGetsPastAMigrationThatIsNowRefused(t *testing.T) {
 	}
 	b.migrate(3, "003_drops", "DROP TABLE q; DROP TABLE z;", "other SQL") // the obvious thing to try
 	for range 2 {
-		for _, step := range procedure(t, "migrations.md", "Starting afresh") {
+		for _, step := range procedure(t, "reference/migrations.md", "Starting afresh") {
 			if out, ok := follow(t, b.dir, b.node.URL, step); !ok {
 				t.Fatal(out)
 			}

@@ -26,7 +26,7 @@ func TestRecipes(t *testing.T) {
 	install(t, "js")
 	js, err := filepath.Abs("js")
 	check(t, err)
-	page, err := os.ReadFile("../../docs/recipes.md")
+	page, err := os.ReadFile("../../docs/reference/orms.md")
 	check(t, err)
 	sections := strings.Split(string(page), "\n## ")
 	if len(sections) != 4 {

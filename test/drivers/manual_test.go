@@ -19,7 +19,7 @@ import (
 var root = must(filepath.Abs("../.."))
 
 func inManual(language string) []byte {
-	page := must(os.ReadFile(filepath.Join(root, "docs/clients.md")))
+	page := must(os.ReadFile(filepath.Join(root, "docs/guides/application.md")))
 	return regexp.MustCompile("(?s)```" + language + "\n(.*?)```").FindSubmatch(page)[1]
 }
 

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A fault leaves every member running and connected. It stays within docs/guarantees.md: only
+// A fault leaves every member running and connected. It stays within docs/reference/guarantees.md: only
 // one disk at a time forgets, and a rollback has a witness that answers.
 type fault struct {
 	name      string
@@ -417,7 +417,7 @@ func (s *storm) removeDrained(n *node) {
 	s.expectExit(n, 0, "its removal")
 }
 
-// purgePrecautions does as docs/failures.md says with the copies that a late return from an outage
+// purgePrecautions does as docs/reference/failures.md says with the copies that a late return from an outage
 // may leave, and reports whether there were none. Any other copy still keeps its node from being removed.
 func (s *storm) purgePrecautions(n *node) (none bool) {
 	var list struct {

@@ -1,3 +1,3 @@
-// Package security attacks a real, secured cluster from outside, in the ways that docs/security.md
+// Package security attacks a real, secured cluster from outside, in the ways that docs/reference/security.md
 // says must fail.
 package security

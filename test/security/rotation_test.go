@@ -10,7 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
-// TestTheSecretChangesUnderLoad follows "Changing the secret" in docs/security.md. Its writers use the
+// TestTheSecretChangesUnderLoad follows "Changing the secret" in docs/reference/security.md. Its writers use the
 // nodes that a load balancer would, and never repeat a call.
 func TestTheSecretChangesUnderLoad(t *testing.T) {
 	c := start(t)

@@ -33,7 +33,7 @@ func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 	if out, err := exec.Command("promtool", "test", "rules", ruleTestsFile).CombinedOutput(); err != nil {
 		t.Errorf("promtool, which 'make deps' installs: %v\n%s", err, out)
 	}
-	for _, path := range []string{ruleTestsFile, "../../docs/alerts.md"} {
+	for _, path := range []string{ruleTestsFile, "../../docs/reference/alerts.md"} {
 		content := read(t, path)
 		for _, alert := range regexp.MustCompile(`\bFlotilla[A-Z]\w+`).FindAll(read(t, rulesFile), -1) {
 			if !bytes.Contains(content, alert) {

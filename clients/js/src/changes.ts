@@ -1,4 +1,4 @@
-// A database's change feed, which docs/feed.md describes.
+// A database's change feed, which docs/reference/feed.md describes.
 import { call, type Database } from "./call.js";
 import { FlotillaError, refusal } from "./errors.js";
 import { kinds } from "./request.js";

@@ -1,4 +1,4 @@
-"""A database's change feed, which docs/feed.md describes."""
+"""A database's change feed, which docs/reference/feed.md describes."""
 
 import base64
 from collections.abc import Iterator

@@ -98,7 +98,7 @@ type Figure struct {
 	Unit  string  `json:"unit"`
 }
 
-// A Summary is a phase in the terms that docs/benchmark.md asks for.
+// A Summary is a phase in the terms that docs/internals/benchmark.md asks for.
 type Summary struct {
 	Held         bool    `json:"held"`
 	Offered      float64 `json:"offered_per_s"`

@@ -177,7 +177,7 @@ func (as *alterations) explain(was, now *catalog) bool {
 	return true
 }
 
-// encode returns the field "tables" of their event, as docs/feed.md describes it.
+// encode returns the field "tables" of their event, as docs/reference/feed.md describes it.
 func (as *alterations) encode() []byte {
 	b := []byte{'['}
 	for i, key := range slices.Sorted(maps.Keys(as.byName)) {

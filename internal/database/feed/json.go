@@ -19,7 +19,7 @@ const TimeLayout = "2006-01-02T15:04:05.000000Z"
 // flushAt bounds what WriteJSON holds, but for one row. An entry can be a hundred times as large in JSON.
 const flushAt = 64 << 10
 
-// WriteJSON writes the page of a database with this name, as docs/feed.md describes it.
+// WriteJSON writes the page of a database with this name, as docs/reference/feed.md describes it.
 func (p *Page) WriteJSON(w io.Writer, name string) error {
 	b := append(make([]byte, 0, 1<<10), `{"commits":[`...)
 	for i := range p.Entries {

@@ -1,4 +1,4 @@
-// The procedures under "Retrying" in docs/other-clients.md, with stock clients.
+// The procedures under "Retrying" in docs/reference/other-clients.md, with stock clients.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { connect, createServer } from "node:net";

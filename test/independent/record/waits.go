@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// docs/guarantees.md lets a node wait for an operator only if it starts just as another machine or disk is lost: alone
+// docs/reference/guarantees.md lets a node wait for an operator only if it starts just as another machine or disk is lost: alone
 // among three, or together with another among more. Every machine returns here, so only an emptied disk can cause that.
 // Any other wait counts as a failure, and no confirmation excuses a wrong answer.
 
