@@ -7,10 +7,10 @@ CORES := $(shell nproc)
 for_each_eight_cores = $(shell echo $$(( ($(CORES) * $(1) + 7) / 8 )))
 # Each of these runs two goroutines at a time.
 PROCESSES ?= $(call for_each_eight_cores,6)
-# Each of these runs two clusters at a time. Those take about 3 GB of disk, as each node reserves the start of its log.
-# A node takes no replica unless 8 GB more are free, for the rest of that log and a margin.
+# Two queues of process tests have this many each. A process runs two clusters at a time, which take about 3 GB of disk, as each
+# node reserves the start of its log. A node takes no replica unless 8 GB more are free, for the rest of that log and a margin.
 FREE_GB   = $(shell df -BG --output=avail "$${TMPDIR:-/tmp}" | tr -dc 0-9)
-CLUSTERS ?= $(shell printf '%s\n' $(call for_each_eight_cores,3) $$(( $(FREE_GB) < 11 ? 1 : ($(FREE_GB) - 8) / 3 )) | sort -n | head -1)
+CLUSTERS ?= $(shell printf '%s\n' $(call for_each_eight_cores,1) $$(( $(FREE_GB) < 14 ? 1 : ($(FREE_GB) - 8) / 6 )) | sort -n | head -1)
 
 SOAK     ?= 30m
 FUZZTIME ?= 30s
@@ -24,7 +24,7 @@ export GOFLAGS := $(shell go env GOFLAGS) -tags=$(TAGS)
 # Where scripts/install-deps.sh puts a newer Node.js if the system's is too old.
 export PATH := $(CURDIR)/bin/node/node_modules/.bin:$(PATH)
 
-.PHONY: build release demo quick test deps compile lint in-process unit sim race cluster soak fuzz clean
+.PHONY: build release demo quick test deps compile lint in-process unit sim race cluster BUSY WAITING soak fuzz clean
 
 build:
 	go build -trimpath -o "$(BINARY)" ./cmd/flotilla
@@ -95,12 +95,16 @@ in-process unit race sim:
 	@GOMAXPROCS=2 scripts/shard.sh $(PROCESSES) '-timeout 20m' $(filter $(if $(filter in-process,$@),%,$@:%),$(QUEUE))
 
 # Never cached: these depend on a binary and on packages that `go test` cannot see.
-# Those of elastic have the most nodes, so few of them run at once, and beside the ones with small logs.
+# Those that keep CPUs busy have a queue of their own, so that no two share a set of CPUs. The others mostly wait.
+BUSY    = test/elastic:3 test/upgrade:2 test/faults:TestForgetfulNodeDoesNotVote test/faults:TestRestoredImage test/faults:8 test/drivers
+WAITING = test/clients test/independent:TestPromises test/independent:6 test/security:2 test/backup:8 test/large test/cli:3 \
+	test/console test/bench test/status $(filter-out $(subst :, ,$(BUSY)),$(filter test/%,$(TESTED)))
+
 cluster:
-	@scripts/shard.sh $(CLUSTERS) '-timeout 40m -parallel 2 -count 1' $(addprefix cluster:, \
-		test/clients test/elastic:3 test/faults:TestForgetfulNodeDoesNotVote test/faults:TestRestoredImage test/upgrade:2 test/faults:8 \
-		test/independent:TestPromises test/independent:6 test/security:2 test/cli:3 test/large test/drivers \
-		test/backup:8 test/console test/bench test/status $(filter test/%,$(TESTED)))
+	@$(MAKE) --no-print-directory --keep-going -j $(call for_each_eight_cores,2) BUSY WAITING
+
+BUSY WAITING:
+	@scripts/shard.sh $(CLUSTERS) '-timeout 40m -parallel 2 -count 1' $(addprefix cluster:,$($@))
 
 # Tests named *Soak* skip themselves unless FLOTILLA_SOAK says how long to run.
 soak: deps fuzz

@@ -15,10 +15,11 @@ jq -Rnr '[inputs | split("\t") | {lane: .[0], start: (.[1] | tonumber), took: (.
 
 echo "The machine: the second, the load, and the percent of its CPU time in programs and in the kernel since the line before"
 awk 'NR == 1 { zero = $1 }
+	NR > 1 && $1 < last + 5 { next } # two queues that run at once both write lines
 	NR > 1 && (all = $3 + $4 + $5 - user - kernel - idle) > 0 {
 		printf "%d\t%d\t%d\t%d\n", $1 - zero, $2, 100 * ($3 - user) / all, 100 * ($4 - kernel) / all
 	}
-	{ user = $3; kernel = $4; idle = $5 }
+	{ last = $1; user = $3; kernel = $4; idle = $5 }
 	END { print "" }' load.txt
 
 jq -Rnr '[inputs | fromjson? | select(.Test and .Elapsed) | .file = (input_filename | ltrimstr("./") | rtrimstr(".json"))]
