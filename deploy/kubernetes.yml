@@ -64,7 +64,7 @@ spec:
       containers:
         - name: flotilla
           # Build it from the Dockerfile, and push it to your own registry.
-          image: flotilla:0.1.0
+          image: flotilla:0.2.0
           command: [flotilla-node]
           env:
             - name: FLOTILLA_NAME

@@ -6,7 +6,7 @@ import (
 )
 
 // The Makefile reads this line.
-const release = "0.1.0"
+const release = "0.2.0"
 
 // Build names this binary for people: its release, and its commit if the build recorded that.
 // Nothing is decided by it.
