@@ -116,7 +116,7 @@ That run failed, for five causes.
 | 28 process tests could place no replica. The default limit of the log had become an eighth of the disk on a machine with much memory, and all of it counted as owed. So nothing fitted below 36 GB free | `space.RoomOf` sets at most 4 GiB aside for the log. We first blamed six shares of `elastic` at once. They are now three, which begin with the lane, and that order is not yet measured |
 | Two tests hung on their fake clocks, after changes that had not been run against them | Each was mended. A hung process now ends after 20 minutes |
 | A log gave its spare files back too readily | [See that bug](../bugs/spare-log-files-keep-a-full-disk-from-writes.md) |
-| `upgrade.TestTheClusterVersionRisesOnlyWhenAllCanFollow` ran `status` once, and a node that had just started called two databases' backups behind. It does so until it has read the bucket, and we take it that they had just moved there | The test repeats `status` for that verdict alone. The brief false alarm remains |
+| `upgrade.TestTheClusterVersionRisesOnlyWhenAllCanFollow` ran `status` once, and a node that had just started called two databases' backups behind. It does so until it has read the bucket, and we take it that they had just moved there | The test repeats `status` for that verdict alone. The false alarm is now [rarer, but not gone](../bugs/handover-is-called-behind.md) |
 
 The second run, at 57598692, took 14 min 38 s with Go's cache warm. One test failed, for [a race in the product](../bugs/drained-node-receives-a-replica.md).
 

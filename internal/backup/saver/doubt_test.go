@@ -139,3 +139,47 @@ func TestAHandoverIsNotCalledBehindAtOnce(t *testing.T) {
 		w.want(Behind)
 	})
 }
+
+func TestARestartedNodeReadsTheArchiveBeforeItRaisesAnAlarm(t *testing.T) {
+	const slow = 4 * reportWait
+	for name, c := range map[string]struct {
+		planTime      time.Duration
+		before        func(*world)
+		atOnce, later State
+	}{
+		"all is saved":         {slow, func(*world) {}, OK, OK},
+		"the store refuses":    {slow, func(w *world) { w.outage() }, Failing, Failing},
+		"the reading is stuck": {time.Hour, func(*world) {}, OK, Behind},
+		"it never had the key": {slow, func(w *world) { w.nodes[0].spool = w.t.TempDir() }, Behind, OK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 0, 1, 1)
+				time.Sleep(2 * MaxLag)
+				w.nodes[0].stop()
+				c.before(w)
+				w.set(func() { w.planTime = c.planTime })
+				w.restart(0)
+				if r := w.want(c.atOnce); r.Lag < MaxLag {
+					t.Errorf("the lag is %v before the archive has been read", r.Lag)
+				}
+				time.Sleep(handoverTime)
+				w.want(c.later)
+			})
+		})
+	}
+}
+
+func TestARestartedNodeRaisesAnAlarmAsSoonAsItFindsAWriteUnsaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		w.nodes[0].stop()
+		w.write(w.groups[0], 100)
+		time.Sleep(2 * MaxLag)
+		w.set(func() { w.stuck = true })
+		w.restart(0)
+		if r := w.nodes[0].Glance(t.Context()); r.Behind != 1 {
+			t.Errorf("%+v", r)
+		}
+	})
+}

@@ -306,6 +306,13 @@ func (s *Saver) reportDatabases(r *Report) {
 
 // takesOver reports whether a database's lag may be long only because the node has just begun to lead it.
 func (s *Saver) takesOver(d *database) bool {
-	return time.Since(d.since) < handoverTime && d.since.Sub(s.started) > handoverTime && s.mayWrite() &&
-		(d.plan.doneAt.IsZero() || d.base == soundBase || !d.tenant())
+	unread := d.plan.doneAt.IsZero()
+	switch {
+	case time.Since(d.since) >= handoverTime, !s.mayWrite():
+		return false
+	case d.since.Sub(s.started) > handoverTime:
+		return unread || d.base == soundBase || !d.tenant()
+	}
+	// The node has just started, perhaps again and again, so it waits for no other's pack. A new archive has nothing yet.
+	return s.restarted && (unread || d.has(d.inherited) && d.document.Key != "")
 }

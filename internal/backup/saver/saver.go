@@ -189,6 +189,7 @@ type Saver struct {
 	awake          awake
 	conflict       error
 	barred         bool
+	restarted      bool      // an earlier process of this node has had the archive open
 	admittedAt     time.Time // zero unless it has been barred
 }
 
@@ -213,6 +214,7 @@ func (s *Saver) Run(ctx context.Context) {
 	defer stop()
 	keys := &opener{Saver: s}
 	keys.reopen(ctx)
+	s.update(func() { s.restarted = s.Archive() != nil })
 	go keys.borrowKey(ctx)
 	go keys.watchKey(lasting)
 	var retaining sync.WaitGroup

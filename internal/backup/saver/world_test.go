@@ -50,6 +50,7 @@ type world struct {
 	barred          bool          // savers begin so
 	oldLeaders      bool
 	mendTime        time.Duration // that each read of a log takes, which counts as part of its upload
+	planTime        time.Duration // that each look at a chain takes
 }
 
 // A group is one database, which every node has.
@@ -411,7 +412,12 @@ func (n *nodeSource) Document(_ context.Context, db backup.Database) (any, error
 	return &backup.Settings{Name: db.Name, Config: backup.EncodeSettings(membership.Settings{})}, nil
 }
 
+// Keep is asked in the course of each plan.
 func (n *nodeSource) Keep() time.Duration {
+	var takes time.Duration
+	if n.set(func() { takes = n.planTime }); takes > 0 {
+		sleep(n.t.Context(), takes)
+	}
 	defer n.lock()()
 	return n.keep
 }
