@@ -285,7 +285,8 @@ func (c *call) outOfTime(ctx context.Context) *Error {
 	if e.cause == nil {
 		e.cause = fmt.Errorf("gave up after %v: %w", c.client.config.Timeout, context.DeadlineExceeded)
 	}
-	if e.Message = e.cause.Error(); c.last != nil {
+	// An old cluster's refusal of a key is no cause: with more time, the call would have gone on in another form.
+	if e.Message = e.cause.Error(); c.last != nil && !c.last.err.needsUpgrade() {
 		e.Code, e.RequestID = c.last.err.Code, c.last.id
 		e.Message += "; the last attempt got: " + c.last.err.Message
 	}

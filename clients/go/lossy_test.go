@@ -298,6 +298,23 @@ func TestNetHTTPHidesNoAttempt(t *testing.T) {
 	}
 }
 
+func TestACallThatEndsAsAnOldClusterRefusesItsKeyIsNoBadRequest(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		_, db := connect(t, script(func(_ *link, r *http.Request, _ []byte, _ func() []byte) (*http.Response, error) {
+			<-r.Context().Done()
+			return problem(400, "an Idempotency-Key needs a pipeline call that opens and closes its own stream")
+		}), Config{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := db.ExecContext(ctx, "INSERT ?", "x")
+		var e *Error
+		if !errors.As(err, &e) || e.Code != "" || e.Outcome != ErrNotApplied || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%#v", err)
+		}
+	})
+}
+
 func TestATransactionIsNotRunAgainForACauseThatLasts(t *testing.T) {
 	t.Parallel()
 	for i, f := range append([]fault{unreachable}, lasting...) {

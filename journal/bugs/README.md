@@ -38,6 +38,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since 0.1.0**
 
+- [Before `cluster upgrade`, a Go call that ran out of time could have the code `BAD_REQUEST`](go-call-out-of-time-is-called-bad.md)
 - [After a reboot of all machines, the backup could get a gap](gap-after-a-reboot-of-all-machines.md)
 - [Two visits at once left a database alone, and it got no further migration](second-visit-leaves-a-database-alone.md)
 - [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)

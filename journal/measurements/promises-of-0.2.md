@@ -76,7 +76,7 @@ In no run was a write lost, doubled or applied in part, a refused one applied, o
 |---|---|---|
 | 1 | **On a full disk, the first write whose entry needed a new page dropped its database's whole feed,** with commits that no reader had got | Mended by b37f3a3f, and the profile passes. A write that deletes can still cost the oldest entries |
 | 1 | **A data race:** the rounds' prefetch read a store's queue beside its checkpoint | Mended by 1678ba9d |
-| 2 | Before `cluster upgrade`, a Go call that runs out of time just after its first attempt has that attempt's code, `BAD_REQUEST`. Its outcome is true | Not mended; the judge allows just that |
+| 2 | Before `cluster upgrade`, a Go call that runs out of time just after its first attempt has that attempt's code, `BAD_REQUEST`. Its outcome is true | [Mended](../bugs/go-call-out-of-time-is-called-bad.md) |
 | 1 | No write until a node returned that had been killed 0.2 s after all five started | That fits the documented wait; the logs were not read. See above |
 | 1 | A SIGUSR1 before the node's first line was ignored | [A known issue](../bugs/early-sigterm-kills-a-node.md); the recorder now waits for that line |
 
