@@ -39,6 +39,7 @@ type Config struct {
 	// OnlyGivenNodes keeps all calls at those URLs. Otherwise the client goes straight to each
 	// database's leader if it can reach that, which saves a hop. Set it if the addresses that the
 	// nodes advertise lead somewhere else from here, or if no call may pass the balancer by.
+	// journal/decisions/go-client.md has what the hop costs.
 	OnlyGivenNodes bool
 
 	// Token is sent for every database, unless there is a TokenFor.
@@ -49,6 +50,8 @@ type Config struct {
 	// Timeout bounds a call, with its retries, whose context has no deadline. Zero is [DefaultTimeout].
 	Timeout time.Duration
 	// RetryFor, if it is not zero, has a call give up once its attempts have failed for so long, whatever time it has left.
+	// That tells a person early that the cluster is away. It is off because a failover could then reach the program as an
+	// error. Set it in a shell, whose statements need a long Timeout. See journal/decisions/go-client.md.
 	RetryFor time.Duration
 
 	// TLS may be nil, and the system's authorities are then trusted.

@@ -24,9 +24,13 @@ func newBackupCommand() *cobra.Command {
 }
 
 func discardFlag(cmd *cobra.Command, discard *bool) {
+	// Lets the cluster leave an archive whose store takes nothing more, and is off because the moments that only the nodes
+	// hold can then never be restored. Give it if that store is gone for good. See journal/bugs/replacing-an-archive-drops-the-spool.md.
 	cmd.Flags().BoolVar(discard, "discard-unsaved", false, "give up the history that the present archive's store has not taken")
 }
 
+// Backup brings back any moment, also after the loss of all nodes. It is off because it needs a bucket that only the
+// operator can name. Turn it on for any data that matters. See journal/decisions/backup.md.
 func backupStart(r *remote) *cobra.Command {
 	var discard bool
 	var keep time.Duration

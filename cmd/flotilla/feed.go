@@ -72,6 +72,9 @@ func (r *remote) reportFeed(name string, s feeds.Shown) error {
 	return r.report(s, "%s is on. It keeps the changes to %s for %s.", whose, tables, s.Keep)
 }
 
+// The feed tells who changed each row, and drives mirrors, webhooks and reverts. It is off because each write then costs
+// more CPU and disk, and deleted values stay readable. Turn it on before the first commit that anyone may ask about.
+// See journal/decisions/change-feed.md, which has the figures.
 func feedOn(r *remote) *cobra.Command {
 	var keep time.Duration
 	var maxSize byteSize
@@ -125,6 +128,8 @@ func (r *remote) consuming(cmd *cobra.Command, consume func(context.Context, con
 	var metrics string
 	// For a nightly job, and has no gain to measure. Off because a consumer is most often a service. See journal/decisions/change-feed.md.
 	cmd.Flags().BoolVar(&once, "once", false, "stop after all that has been committed so far")
+	// Lets an alert tell that a consumer is behind, and is off because it opens a port that takes no token. Give it to one
+	// that runs as a service. See journal/decisions/change-feed.md.
 	cmd.Flags().StringVar(&metrics, "metrics", "", "serve the lag to Prometheus at this `HOST:PORT`")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = r.run(func(ctx context.Context, _ []string) error {

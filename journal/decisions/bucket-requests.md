@@ -33,6 +33,8 @@ A download that breaks off begins the restore again, up to three times. Resuming
 minio-go's chain ends by asking the instance's metadata address, and then goes on unsigned without a word. Ours uses the library's providers in Amazon's order, but each only where the environment or a profile names it.
 All were tried against stand-ins on loopback. SSO, Amazon itself and the choice of its host were not tried.
 
+An upload asks for the bucket's own encryption only if the URL has `sse`. A bucket's policy can demand that header, and a store without the feature may refuse it, so no default suits both.
+
 ## Regrouping beside month end
 
 At dde3e70a, five secure reference nodes at full size took 22,500 writes a second for ten minutes, with a p50 of 25 ms and a p99 of 143, and passed their audit. The other half of that Xeon machine was busy.

@@ -10,7 +10,7 @@ export interface Config {
   nodes?: string[] | undefined;
   /**
    * Keeps all calls at those addresses. Otherwise they go straight to the database's leader if it can be reached,
-   * which saves a hop. Set it if no call may pass the balancer by.
+   * which saves a hop. Set it if no call may pass the balancer by. journal/decisions/go-client.md has what the hop costs.
    */
   onlyGivenNodes?: boolean | undefined;
   /** In milliseconds, for a call with its retries. The default is a minute. */

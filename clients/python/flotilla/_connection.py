@@ -40,6 +40,7 @@ def connect(
     A function as auth_token is asked before each call, so it should cache.
     nodes are more addresses, such as https://b:8080. One is enough once it has answered, since it names the others.
     only_given_nodes keeps all calls at those. Otherwise they go straight to the leader if it can be reached, which saves a hop.
+    Set it if no call may pass the balancer by. journal/decisions/go-client.md has what the hop costs.
     timeout bounds a call with its retries, in seconds. ca_file has the authorities to trust in place of the system's.
     isolation_level is as in sqlite3: an INSERT, UPDATE or DELETE begins a transaction, unless it is None.
     """

@@ -20,7 +20,9 @@ const closesTransaction = "this statement was not run, since the client would cl
 	"middle of a transaction. Prepare a statement after BEGIN if it is to run() there, and begin with BEGIN, not SAVEPOINT"
 
 // If a transaction's COMMIT and ROLLBACK are both lost, this client sends its later statements into that transaction,
-// and no node can always tell. So it gets one only if its URL asks for that.
+// and no node can always tell. So it gets one only if its URL asks for that. ?transactions=yes lets such a program run
+// unchanged: add it only if the program opens a new Database whenever inTransaction is still true after a failure.
+// See journal/bugs/native-client-stays-in-its-transaction.md.
 const noTransactions = "this client's interactive transactions are refused, since a broken connection can leave it in " +
 	"one, which loses its later writes and makes its reads stale. Send the transaction whole with exec(), or use " +
 	stock.OwnClients + ", or accept that with ?transactions=yes in the URL"

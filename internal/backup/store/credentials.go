@@ -134,7 +134,9 @@ func readSection(path, name string) (map[string]string, error) {
 	return file.Section(name).KeysHash(), nil
 }
 
-// metadataVariable has no default, so that a node asks no address for credentials that nobody has named.
+// metadataVariable lets a node use its instance's role, so that no key lies on its disk. It has no default, so that a node
+// asks no address for credentials that nobody has named. Set it on an instance that has a role for the bucket.
+// See journal/decisions/bucket-requests.md.
 const metadataVariable = "AWS_EC2_METADATA_SERVICE_ENDPOINT"
 
 // role returns the issuer of the role that the environment names, or nil.

@@ -69,6 +69,8 @@ func checkS3(u *url.URL) error {
 }
 
 // parseEncryption returns what uploads ask the store for, on top of the archive's own encryption.
+// The parameter sse satisfies a bucket whose policy demands that header, and gains nothing else. It is off because a store
+// without such encryption may refuse the header. Give it for such a bucket. See journal/decisions/bucket-requests.md.
 func parseEncryption(params url.Values) (encrypt.ServerSide, error) {
 	switch kind := params.Get("sse"); {
 	case kind == "aws:kms":
