@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestAFullDiskRunsOnlyCallsThatMayFit(t *testing.T) {
@@ -36,6 +37,25 @@ func TestAFullDiskRunsOnlyCallsThatMayFit(t *testing.T) {
 	h.m.retrials.paidUntil.Store(math.MaxInt64 / 2)
 	h.set(func() { h.writeErr = nil })
 	h.expect("ok", insert(45_000))
+}
+
+func TestAFullDiskTakesADeletionThatFitsAfterOneThatDidNot(t *testing.T) {
+	h := withTable(t, Options{})
+	h.expect("ok ok ok", "INSERT INTO t VALUES (2), (3)", "CREATE TABLE kept(a)",
+		"CREATE TRIGGER keep AFTER DELETE ON t WHEN old.a = 1 BEGIN INSERT INTO kept VALUES (zeroblob(50000)); END")
+	h.set(func() { h.writeErr, h.inPlace = multiraft.ErrDiskFull, true })
+	h.m.retrials.paidUntil.Store(math.MaxInt64 / 2) // other databases have had them all
+
+	h.expect("ok", "DELETE FROM t WHERE a = 3")
+	h.expect("not_applied", "DELETE FROM t WHERE a = 1")
+	var broken error
+	c := h.client()
+	if got := c.read(c.send("DELETE FROM t WHERE a = 2")); got != "ok" {
+		broken = fmt.Errorf("a deletion that fits got %s", got)
+	}
+	knownbug.Expect(t, "deletion-that-fits-is-refused-untried", broken)
+	h.m.retrials.paidUntil.Store(0)
+	h.expect("ok", "DELETE FROM t WHERE a = 2")
 }
 
 func TestRetrialsKeepTheirPace(t *testing.T) {

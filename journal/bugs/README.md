@@ -9,6 +9,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
+- [On full disks under load, a `DELETE` that would fit can be refused untried](deletion-that-fits-is-refused-untried.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
@@ -35,6 +36,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A stop leaves calls unanswered that take over 15 s](stop-cuts-calls-after-15-s.md)
 - [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
+- [On a full disk without a leader, elections can leave a gap in the backup](votes-use-up-a-full-log.md)
 
 **Fixed since 0.1.0**
 
