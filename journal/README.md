@@ -2,6 +2,7 @@
 
 Why Flotilla is built as it is. An entry speaks of the code as it was then; [docs/](../docs) says what holds now.
 The testers, fixers and reviewers that entries name were language models, so their verdicts are model-labelled.
+Most of the commits that led from 0.1.0 (8c37632c) to 0.2.0 were squashed into one, so a hash that git does not know names a build between those two.
 
 These are the key decisions, each as its problem, its choice and its price. All entries are in [decisions/](decisions/README.md), [measurements/](measurements/README.md) and [bugs/](bugs/README.md).
 
