@@ -272,9 +272,11 @@ func forEach[T any](ctx context.Context, items []T, atOnce int, do func(context.
 
 // sleep reports whether it slept to the end.
 func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
+	if d > 0 { // a timer that is due at once can crash the race detector in a test's bubble: journal/decisions/ci.md
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
 	}
 	return ctx.Err() == nil
 }
