@@ -27,6 +27,7 @@ type Node struct {
 	expected, gone, leaving  atomic.Bool
 	shunned                  atomic.Int64 // clients mostly avoid it until then
 	mounted                  bool
+	startedAt                int64
 }
 
 var (

@@ -51,6 +51,7 @@ func doctor(load func() []*Op) (allCaught bool) {
 		{"a fork is of an earlier moment", "D137", read("moment"), forget},
 		{"a fork is of a later moment", "D10", read("moment"), func(o *Op, _ []*Op) { o.Saw[0].T0, o.Saw[0].T1 = 0, 0 }},
 		{"the bucket lacks what is called saved", "D136", read("saved"), forget},
+		{"a recovery lacks writes", "D150", read("recovered"), forget},
 		{"a write is told another's rowid", "D26", func(o *Op) bool { return len(o.RowIDs) > 0 }, func(o *Op, _ []*Op) { o.RowIDs[0]-- }},
 		{"once is true twice", "C4", func(o *Op) bool { return o.Wins == 1 }, func(o *Op, _ []*Op) { o.Wins++ }},
 		{"a client's work does not follow its read", "D13", func(o *Op) bool { return isOurs(o.Kind) && acked(o) && len(o.Saw) > 0 }, func(o *Op, _ []*Op) { o.Saw[0].Seq-- }},
@@ -58,6 +59,7 @@ func doctor(load func() []*Op) (allCaught bool) {
 		{"the feed skips a commit", "F1", fed("feed"), func(o *Op, _ []*Op) { o.Commits = o.Commits[1:] }},
 		{"the feed repeats a commit", "F1", fed("feed"), func(o *Op, _ []*Op) { o.Commits = append(o.Commits, o.Commits[0]) }},
 		{"the feed has another's row", "F2", fed("feed"), func(o *Op, _ []*Op) { o.Commits[0].Rows[0][1] += 16 }},
+		{"the feed tells of a rescue that never was", "F2", fed("feed"), func(o *Op, _ []*Op) { o.Commits[0].Event = "rescued" }},
 		{"the webhook misses a commit", "F4", fed("webhook"), func(o *Op, ops []*Op) {
 			cursor := o.Commits[0].Cursor
 			for _, other := range ops {

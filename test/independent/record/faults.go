@@ -64,10 +64,10 @@ func flip(r *rand.Rand, files []string) {
 
 var (
 	ofAll     = []string{"kill-all", "power-all", "power-all-twice", "full-all", "split", "bridge", "salvage", "term-all", "cell-down"}
-	losesDisk = []string{"wipe", "rollback", "old-log", "old-files", "rot", "rot-log", "power-all-wipe", "stale", "torn-copy", "volume-returns", "old-volume-returns"}
-	alone     = []string{"salvage", "rollback", "old-log", "power-all-wipe", "stale", "cell-down", "torn-copy", "old-volume-returns"}
+	losesDisk = []string{"wipe", "rollback", "old-log", "old-files", "rot", "rot-log", "power-all-wipe", "stale", "torn-copy", "volume-returns", "old-volume-returns", "rescue-lost", "rescue-emptied", "rescue-restored"}
+	alone     = []string{"salvage", "rollback", "old-log", "power-all-wipe", "stale", "cell-down", "torn-copy", "old-volume-returns", "rescue-lost", "rescue-emptied", "rescue-restored", "join-and-leave", "start-then-kill"}
 	// A database must go on taking writes through any one of these.
-	survivable = []string{"kill", "pause", "power", "isolate", "link", "deaf", "mute", "slow", "wipe", "term", "restart"}
+	survivable = []string{"kill", "pause", "power", "isolate", "link", "deaf", "mute", "slow", "wipe", "term", "restart", "start-then-kill"}
 )
 
 // inject starts a fault on n, or on all, and returns what ends it.
@@ -96,6 +96,25 @@ func inject(r *rand.Rand, fault string, n *Node) (undo func()) {
 		return func() { n.mount(); os.Remove(n.mnt + "/filler") }
 	}
 	switch fault {
+	case "bucket-hangs", "bucket-cut", "bucket-busy", "bucket-full", "bucket-mute":
+		bucketFault.Store(fault)
+		return func() { bucketFault.Store("") }
+	case "rescue-lost", "rescue-emptied", "rescue-restored":
+		r.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		return loseTwo(r, n, others, fault)
+	case "join-and-leave":
+		return joinAndLeave(m)
+	case "start-then-kill": // n dies just after one other node has started, or all
+		restarted := pick(r, m, others[:1])
+		for _, o := range restarted {
+			o.kill()
+		}
+		startAll()
+		wait := ms(r.Intn(pick(r, 200, 200, 1000, 3000)))
+		time.Sleep(wait)
+		note("  %v after %d started", wait, len(restarted))
+		n.kill()
+		return n.start
 	case "kill":
 		n.kill()
 		return n.start
@@ -355,6 +374,14 @@ func salvage(nodes []*Node) {
 // everyLedgerWrites waits until each ledger has acknowledged a write that was sent after this moment.
 func everyLedgerWrites(r *rand.Rand, promise, when string, patience time.Duration) {
 	t0 := now()
+	late := awaitWrites(r, patience)
+	expect(promise, "", fmt.Sprintf("ledgers with no write in %v %s", patience, when), strings.Join(late, " "), "")
+	fmt.Printf("  %s: the wait for writes %s took %.1f s\n", promise, when, secs(now()-t0))
+}
+
+// awaitWrites returns the ledgers that took no write in time.
+func awaitWrites(r *rand.Rand, patience time.Duration) []string {
+	t0 := now()
 	for {
 		var late []string
 		for _, l := range ledgers {
@@ -366,8 +393,7 @@ func everyLedgerWrites(r *rand.Rand, promise, when string, patience time.Duratio
 			}
 		}
 		if len(late) == 0 || now()-t0 > int64(patience) {
-			expect(promise, "", fmt.Sprintf("ledgers with no write in %v %s", patience, when), strings.Join(late, " "), "")
-			return
+			return late
 		}
 		time.Sleep(ms(500))
 	}
@@ -447,7 +473,12 @@ func nemesis(r *rand.Rand, faults []string, end time.Time) {
 			}
 			sound = true
 		}
-		mustGoOn := len(round) == 1 && sound && slices.Contains(survivable, round[0]) && r.Intn(2) == 0 && !anyStarting()
+		mustGoOn := len(round) == 1 && slices.Contains(survivable, round[0]) && (r.Intn(2) == 0 || round[0] == "start-then-kill")
+		if mustGoOn && !sound {
+			if sound = awaitHealthy("D38"); !sound {
+				return
+			}
+		}
 		var undos []func()
 		for i, f := range round {
 			note("%s %s", f, m[i].name)
@@ -455,7 +486,7 @@ func nemesis(r *rand.Rand, faults []string, end time.Time) {
 			time.Sleep(ms(r.Intn(pick(r, 10, 300, 2500))))
 		}
 		if mustGoOn {
-			everyLedgerWrites(fork(r), "D71", "of "+round[0]+" "+m[0].name, 40*time.Second)
+			goOnWithout(fork(r), m[0], round[0])
 		} else if !slices.Contains(ofAll, round[len(round)-1]) || !strings.Contains(round[len(round)-1], "-all") || round[len(round)-1] == "full-all" {
 			wait := r.Intn(pick(r, 1000, 4000, *hold*1000))
 			for ; *growTo > 0 && wait > 3000; wait -= 3000 { // cells change while a node is away

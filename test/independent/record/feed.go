@@ -224,7 +224,7 @@ func drainFeeds() {
 }
 
 // judgeFeed holds what one reader of a ledger's feed got against the ledger's rows. Only a webhook may get a commit again.
-func judgeFeed(ops []*Op, kind string, final []int64, states []state, byID map[int64]*Op, known floor, bad complaint) {
+func judgeFeed(ops []*Op, kind string, final []int64, states []state, byID map[int64]*Op, known floor, rescuedAt int64, bad complaint) {
 	promise := map[string]string{"feed": "F1", "webhook": "F4"}[kind]
 	ids := map[string]string{}
 	at, lostSome := int64(0), false
@@ -240,7 +240,9 @@ func judgeFeed(ops []*Op, kind string, final []int64, states []state, byID map[i
 				continue
 			}
 			ids[c.Cursor] = o.What
-			if c.Other != "" || c.Event != "" && !slices.Contains([]string{"on", "schema", "vacuum", "reset"}, c.Event) {
+			// A database without a feed keeps no trace of its rescue, and so passes for another. No rescue excuses a missing row.
+			rescued := o.T1 > rescuedAt && (c.Event == "rescued" || c.Event == "replaced" && at == 0)
+			if c.Other != "" || c.Event != "" && !rescued && !slices.Contains([]string{"on", "schema", "vacuum", "reset"}, c.Event) {
 				bad("F2", o, "commit %s has what never happened: %s%s", c.Cursor, c.Other, c.Event)
 			}
 			lostSome = lostSome || c.Event == "reset"

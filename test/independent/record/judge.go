@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"sort"
@@ -101,9 +102,12 @@ func judge(ops []*Op) (found []Violation) {
 		found = append(found, Violation{promise, fmt.Sprintf(f, a...), o})
 	}
 	byDB, suspensions := map[string][]*Op{}, map[string][]*Op{}
+	rescuedAt := int64(math.MaxInt64)
 	for _, o := range ops {
 		if o.Kind == "suspension" {
 			suspensions[o.DB] = append(suspensions[o.DB], o)
+		} else if o.Kind == "fault" && strings.HasPrefix(o.What, "end of rescue") {
+			rescuedAt = min(rescuedAt, o.T0)
 		}
 	}
 	// A request to suspend that was in doubt may take effect at any later time.
@@ -134,7 +138,7 @@ func judge(ops []*Op) (found []Violation) {
 					bad("D160", o, "called suspended while it was not: %s", c.Msg)
 				}
 			case o.Kind == "trespass" && slices.Contains(strings.Fields("HTTP401 HTTP403 UNAUTHORIZED FORBIDDEN SQLITE_AUTH SQLITE_READONLY"), c.Code):
-			case isOurs(o.Kind) && c.Code == "BAD_REQUEST" && strings.Contains(c.Msg, "deadline exceeded") && strings.Contains(c.Msg, "needs a pipeline call that opens and closes"):
+			case c.T1 > rescuedAt && strings.Contains(c.Msg, "the baton was not issued for this database"): // a rescue ends streams
 			case isOurs(o.Kind) && c.Code == "IDEMPOTENCY_MISMATCH" && len(o.Calls) > 1: // under another token
 			case ledger && o.Kind != "cancel" && (c.Code == "HTTP404" || c.Code == "NOT_FOUND"):
 				bad("D61", o, "404 for a database that exists")
@@ -158,7 +162,7 @@ func judge(ops []*Op) (found []Violation) {
 	}
 	for db, ops := range byDB {
 		if strings.HasPrefix(db, "ledger") {
-			judgeLedger(ops, bad)
+			judgeLedger(ops, rescuedAt, bad)
 		} else if strings.HasPrefix(db, "name") {
 			judgeName(ops, bad)
 		}
@@ -169,7 +173,7 @@ func judge(ops []*Op) (found []Violation) {
 
 type complaint func(promise string, o *Op, f string, a ...any)
 
-func judgeLedger(ops []*Op, bad complaint) {
+func judgeLedger(ops []*Op, rescuedAt int64, bad complaint) {
 	byID := map[int64]*Op{}
 	var final *Op
 	for _, o := range ops {
@@ -239,8 +243,8 @@ func judgeLedger(ops []*Op, bad complaint) {
 		}
 	}
 	known.seal()
-	judgeFeed(ops, "feed", final.Log, states, byID, known, bad)
-	judgeFeed(ops, "webhook", final.Log, states, byID, known, bad)
+	judgeFeed(ops, "feed", final.Log, states, byID, known, rescuedAt, bad)
+	judgeFeed(ops, "webhook", final.Log, states, byID, known, rescuedAt, bad)
 	for _, o := range ops {
 		rows := rowsOf[o.ID]
 		if at, by := known.before(o.T0); len(rows) > 0 && rows[0] <= at {
@@ -255,7 +259,7 @@ func judgeLedger(ops []*Op, bad complaint) {
 			bad("F5", o, "the mirror's %d rows are not the ledger's, of which %d were known", len(o.Log), at)
 		}
 		promise := cmp.Or(map[string]string{"mirror": "F5", "report": "D15", "snapshot": "D14", "transaction": "D12", "export": "D63", "file": "D6", "next": "D11",
-			"suspension": "D159", "fork": "D143", "bookmark": "D138", "moment": "D137", "saved": "D136", "lag": "D139"}[o.Kind], "B7")
+			"suspension": "D159", "fork": "D143", "bookmark": "D138", "moment": "D137", "saved": "D136", "lag": "D139", "recovered": "D150"}[o.Kind], "B7")
 		for i, s := range o.Saw {
 			base := s.Seq - int64(s.Own)
 			if base < 0 || base >= int64(len(states)) {

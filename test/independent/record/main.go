@@ -24,6 +24,7 @@ const (
 	crashes = "kill,term,restart,pause,power,power-twice,kill-then-power,"
 	network = "isolate,link,links,deaf,mute,flap,reset,split,bridge,"
 	power   = "power-all,power-all-twice,kill-all,term-all,"
+	buckets = "bucket-hangs,bucket-cut,bucket-busy,bucket-full,bucket-mute,"
 	disks   = "wipe,rollback,old-log,old-files,rot,rot-log,power-all-wipe,torn-copy,volume-returns,old-volume-returns,"
 )
 
@@ -46,11 +47,15 @@ var profiles = map[string]string{
 	"hasty":   "-faults=" + crashes + network + power + "slow,wipe -dead-after=3s -key-lifetime=1s -ledgers=12",
 	"names":   "-faults=restart,restart,kill,kill,pause,isolate,link," + power + "power,wipe -ledgers=8 -names=40 -diaries=0",
 	"posts":   "-faults=" + crashes + network + "power-all,kill-all,slow -ledgers=8 -ours=25 -bursts=97 -fail=2000 -pause=5 -diaries=0",
+	"bucket":  "-faults=" + buckets + buckets + crashes + "isolate,kill-all,wipe -s3 -hold=20 -ledgers=6 -clients=12 -diaries=4 -archivists=4 -bulk=1 -log-limit=128MiB -disk=1024",
+	"rescue":  "-faults=rescue-lost,rescue-emptied,rescue-restored -ledgers=40 -clients=16 -names=0 -diaries=0 -archivists=0 -bulk=1",
+	"starts":  "-faults=start-then-kill -ledgers=12 -clients=12 -bulk=1",
+	"drain":   "-faults=join-and-leave -ledgers=30 -clients=16 -hold=4",
 	"blind":   "-faults=" + network + "pause,kill,restart -ledgers=8 -blind=300",
 }
 
 var (
-	profile     = flag.String("profile", "mixed", "calm, mixed, power, network, disks, full, elastic, cells, heavy, large, stale, three, backup, tenants, hasty, names, posts or blind")
+	profile     = flag.String("profile", "mixed", "calm, mixed, power, network, disks, full, elastic, cells, heavy, large, stale, three, backup, tenants, hasty, names, posts, bucket, rescue, starts, drain or blind")
 	seed        = flag.Int64("seed", 1, "decides the faults and the requests; timing still varies")
 	length      = flag.Duration("time", 2*time.Minute, "how long faults go on")
 	out         = flag.String("out", "", "where the record and the logs go (default: a temporary directory, kept only on failure)")
@@ -81,6 +86,7 @@ var (
 	keyLifetime = flag.Duration("key-lifetime", 10*time.Minute, "for serve")
 	serveFlags  = flag.String("serve", "", "more flags for serve")
 	earlier     = flag.String("earlier", "", "the last release's binary: it founds the cluster, and each restart picks a build until the faults are over")
+	s3          = flag.Bool("s3", false, "back up to bin/versitygw, which the bucket's faults need, and not to a directory")
 	pin         = flag.Bool("pin", false, "give each node one CPU")
 
 	epoch    = time.Now()
@@ -195,6 +201,9 @@ func run() {
 	setUp()
 	for range *founders {
 		newNode("")
+	}
+	if *s3 {
+		startS3()
 	}
 	defer func() {
 		for _, n := range allNodes {
@@ -337,6 +346,9 @@ func run() {
 	}
 	time.Sleep(2 * time.Second)
 	compareFiles()
+	if *diaries+*archivists > 0 && *growTo == 0 {
+		recoverAll()
+	}
 	for _, n := range allNodes {
 		b, _ := os.ReadFile(*out + "/" + n.name + ".log")
 		expect("D9", "", n.name+".log has a panic or a race", fmt.Sprint(bytes.Contains(b, []byte("panic")) || bytes.Contains(b, []byte("fatal error")) || bytes.Contains(b, []byte("DATA RACE"))), "false")
