@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -53,21 +54,23 @@ func TestLargeWritesAtOnceTakeTurns(t *testing.T) {
 }
 
 func TestAWriteThatWaitedInVainIsNotRecorded(t *testing.T) {
-	h := withSmallAccount(t, Options{TransactionTimeout: 50 * time.Millisecond})
-	h.expect("ok ok", counted+"INSERT INTO bulk SELECT randomblob(100000) FROM n LIMIT 100",
-		"DELETE FROM bulk WHERE rowid = 1")
-	repay := h.overdraw(2)
-	// These run out in SQLite, at the commit, and in VACUUM's copy.
-	writes := []string{megabytes(20), megabytes(3), "VACUUM"}
-	for _, sql := range writes {
-		h.keyed(sql).expect("not_applied", sql, closeStream)
-	}
-	h.expect("99", "SELECT count(*) FROM bulk")
-	repay()
-	for _, sql := range writes {
-		h.keyed(sql).expect("ok ok", sql, closeStream)
-	}
-	h.expect("329 ok", "SELECT count(*) FROM bulk", integrity)
+	synctest.Test(t, func(t *testing.T) {
+		h := withSmallAccount(t, Options{TransactionTimeout: 50 * time.Millisecond})
+		h.expect("ok ok", counted+"INSERT INTO bulk SELECT randomblob(100000) FROM n LIMIT 100",
+			"DELETE FROM bulk WHERE rowid = 1")
+		repay := h.overdraw(2)
+		// These run out in SQLite, at the commit, and in VACUUM's copy.
+		writes := []string{megabytes(20), megabytes(3), "VACUUM"}
+		for _, sql := range writes {
+			h.keyed(sql).expect("not_applied", sql, closeStream)
+		}
+		h.expect("99", "SELECT count(*) FROM bulk")
+		repay()
+		for _, sql := range writes {
+			h.keyed(sql).expect("ok ok", sql, closeStream)
+		}
+		h.expect("329 ok", "SELECT count(*) FROM bulk", integrity)
+	})
 }
 
 func TestAWaitForMemoryHoldsUpNobodyElseAndIsOffTheClock(t *testing.T) {

@@ -3,6 +3,7 @@ package database
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/stock"
@@ -92,20 +93,22 @@ func TestACallThatOnlyBeginsAndClosesIsRefused(t *testing.T) {
 }
 
 func TestABusyTransactionEndsAtItsDeadline(t *testing.T) {
-	const limit = 300 * time.Millisecond
-	h := withTable(t, Options{MaxTransactionTime: limit})
-	c, began := h.client(), time.Now()
-	c.expect("ok ok", "BEGIN", insertTwo)
-	for c.read(c.send("UPDATE t SET a = a")) == "ok" {
-		if time.Since(began) > time.Minute {
-			t.Fatal("it is still open")
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 300 * time.Millisecond
+		h := withTable(t, Options{MaxTransactionTime: limit})
+		c, began := h.client(), time.Now()
+		c.expect("ok ok", "BEGIN", insertTwo)
+		for ; c.read(c.send("UPDATE t SET a = a")) == "ok"; time.Sleep(time.Millisecond) {
+			if time.Since(began) > 2*limit {
+				t.Fatal("it is still open")
+			}
 		}
-	}
-	if lasted := time.Since(began); lasted < limit {
-		t.Errorf("it ended after %v", lasted)
-	}
-	c.expect("NOT_APPLIED", "COMMIT")
-	h.expect("1", all)
+		if lasted := time.Since(began); lasted < limit {
+			t.Errorf("it ended after %v", lasted)
+		}
+		c.expect("NOT_APPLIED", "COMMIT")
+		h.expect("1", all)
+	})
 }
 
 func TestAHangUpEndsOnlyTheStepThatItNames(t *testing.T) {

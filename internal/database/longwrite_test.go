@@ -15,24 +15,49 @@ func countingWrite(steps int) string {
 	return fmt.Sprintf("CREATE TABLE total AS %s SELECT count(*) FROM (SELECT i FROM n LIMIT %d)", counted, steps)
 }
 
-func TestOfManyLongWritesOnlyOneThatHasHadItsTimeIsCalledTooLong(t *testing.T) {
+func TestOfManyLongWritesAllButOneAreRefusedForTheirWait(t *testing.T) {
+	const writes = 8
+	h := newFake(t, Options{MaxCallTime: time.Hour, longWrites: 1, writePatience: 100 * time.Millisecond})
+	replies := map[uint64]<-chan Reply{}
+	for group := uint64(1); group <= writes; group++ {
+		replies[group] = h.clientOf(group).send("CREATE TABLE first(a)", endlessTable)
+	}
+	for len(replies) > 1 {
+		var answered uint64
+		h.await("another write is refused", func() bool {
+			for group, reply := range replies {
+				if len(reply) > 0 {
+					answered = group
+				}
+			}
+			return answered != 0
+		})
+		h.clientOf(answered).check(replies[answered], "not_applied")
+		h.clientOf(answered).expect("0", "SELECT count(*) FROM sqlite_schema")
+		delete(replies, answered)
+	}
+	h.m.Cancel(h.awaitActivity(endlessTable, false).ID)
+	for _, reply := range replies {
+		h.client().check(reply, "SQLITE_INTERRUPT SQLITE_INTERRUPT")
+	}
+}
+
+func TestOfManyLongWritesTheOldestHasItsTimeAndIsCalledTooLong(t *testing.T) {
 	h := newFake(t, Options{MaxCallTime: 500 * time.Millisecond, longWrites: 1, writePatience: 100 * time.Millisecond})
 	var replies []<-chan Reply
 	for group := range uint64(8) {
-		replies = append(replies, h.clientOf(1+group).send("CREATE TABLE first(a)", endlessTable))
+		replies = append(replies, h.clientOf(1+group).send(endlessTable))
 	}
-	refused := 0
-	for i, reply := range replies {
-		c := h.clientOf(uint64(1 + i))
-		if got := c.read(reply); got == "not_applied" {
-			refused++
-			c.expect("0", "SELECT count(*) FROM sqlite_schema")
-		} else if got != "ok SQLITE_INTERRUPT" {
+	tooLong := 0
+	for _, reply := range replies {
+		if got := h.client().read(reply); got == "SQLITE_INTERRUPT" {
+			tooLong++
+		} else if got != "not_applied" {
 			t.Errorf("got %s", got)
 		}
 	}
-	if refused == 0 || refused == len(replies) {
-		t.Errorf("%d were refused", refused)
+	if tooLong == 0 {
+		t.Error("all were refused")
 	}
 }
 
@@ -74,7 +99,7 @@ func TestAWriteWithoutAKeyThatSpentItsTimeWaitingIsNotApplied(t *testing.T) {
 	fs := &sluggishFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
 	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
 	h.expect("ok", "CREATE TABLE u AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 300")
-	h.atRest(func(*tenant) { h.m.options.MaxCallTime = 1500 * time.Millisecond })
+	h.limitCalls(1500 * time.Millisecond)
 	fs.delay.Store(int64(250 * time.Millisecond))
 	h.expect("not_applied", "CREATE TABLE total AS SELECT sum(i) FROM u")
 	fs.delay.Store(0)

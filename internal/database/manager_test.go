@@ -141,12 +141,14 @@ func TestALongReadMayTurnOutToWrite(t *testing.T) {
 }
 
 func TestIdleDatabasesLeaveNothing(t *testing.T) {
-	h := withTable(t, Options{IdleTimeout: time.Millisecond, TransactionTimeout: 200 * time.Millisecond})
-	h.client().send("BEGIN READONLY", all)
-	h.client().send("BEGIN", "DELETE FROM t")
-	h.await("all is released", func() bool {
-		return len(h.m.tenants) == 0 && !h.m.sweeping && h.groups[1].leadership.lost &&
-			h.m.readers.Load() == 0 && h.m.callBytes.Load() == 0
+	synctest.Test(t, func(t *testing.T) {
+		h := withTable(t, Options{IdleTimeout: time.Millisecond, TransactionTimeout: 200 * time.Millisecond})
+		h.client().send("BEGIN READONLY", all)
+		h.client().send("BEGIN", "DELETE FROM t")
+		h.await("all is released", func() bool {
+			return len(h.m.tenants) == 0 && !h.m.sweeping && h.groups[1].leadership.lost &&
+				h.m.readers.Load() == 0 && h.m.callBytes.Load() == 0
+		})
 	})
 }
 

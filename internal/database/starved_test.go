@@ -43,7 +43,7 @@ func TestATimeLimitThatWasSpentWaitingIsNotRecordedUnderTheKey(t *testing.T) {
 		h.keyed("first").expect("ok ok ok", "CREATE TABLE t(a)",
 			"CREATE TABLE u AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 300", closeStream)
 		pace := func(limit, delay time.Duration) {
-			h.atRest(func(*tenant) { h.m.options.MaxCallTime = limit })
+			h.limitCalls(limit)
 			fs.delay.Store(int64(delay))
 		}
 		pace(100*time.Millisecond, 250*time.Millisecond)
@@ -58,10 +58,10 @@ func TestAStarvedReadIsNotCalledTooLong(t *testing.T) {
 	fs := &sluggishFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
 	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
 	h.expect("ok", "CREATE TABLE u AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 300")
-	h.atRest(func(*tenant) { h.m.options.MaxCallTime = time.Second })
+	h.limitCalls(time.Second)
 	fs.delay.Store(int64(250 * time.Millisecond))
 	h.expect("not_applied", "SELECT sum(i) FROM u")
 	fs.delay.Store(0)
-	h.atRest(func(*tenant) { h.m.options.MaxCallTime = time.Hour })
+	h.limitCalls(time.Hour)
 	h.expect("45150", "SELECT sum(i) FROM u")
 }

@@ -3,10 +3,12 @@ package database
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/machine"
 )
 
 // SQLite allows a name after TRANSACTION, and ignores it.
@@ -60,13 +62,14 @@ func TestExplainingAWriteLeavesItsTransactionAlone(t *testing.T) {
 // The work grows with the product of a stored text's length and the steps that name it. None of these
 // calls would end within minutes if nothing looked at the clock.
 func TestStoredSQLIsOnTheClock(t *testing.T) {
-	h := withTable(t, Options{MaxCallTime: 100 * time.Millisecond})
+	h := withTable(t, Options{})
 	const step = `{"stmt":{"sql_id":1}}`
 	store := `{"type":"store_sql","sql_id":1,"sql":"` + strings.Repeat(";", 1_000_000) + `"}`
 	many := func(s string) string { return strings.Repeat(s+",", 60_000) + s }
 	batch := func(step string) string { return `{"type":"batch","batch":{"steps":[` + many(step) + "]}}" }
 	lost := h.client()
 	lost.expect("ok ok", "BEGIN", insertTwo)
+	h.limitCalls(100 * time.Millisecond)
 	h.depose(nil, false)
 	baton := lost.baton
 
@@ -80,12 +83,12 @@ func TestStoredSQLIsOnTheClock(t *testing.T) {
 		"in a lost transaction": func() { <-lost.send(store, batch(step)) },
 		"refused":               func() { Failure(Call{Body: body(baton, store, batch(step))}, "", "") },
 	} {
-		done := make(chan struct{})
-		go func() { call(); close(done) }()
-		select {
-		case <-done:
-		case <-time.After(30 * time.Second):
-			t.Fatalf("%s, it goes on", name)
+		var done atomic.Bool
+		go func() { call(); done.Store(true) }()
+		for began := machine.CPUTime(); !done.Load(); time.Sleep(10 * time.Millisecond) {
+			if machine.CPUTime()-began > 30*time.Second {
+				t.Fatalf("%s, it goes on", name)
+			}
 		}
 	}
 }

@@ -20,6 +20,11 @@ func (h *fakeHost) awaitWriters(n int) {
 	})
 }
 
+// limitCalls sets the time limit of the calls that follow. Those that prepare a test, or check it, need none.
+func (h *fakeHost) limitCalls(limit time.Duration) {
+	h.atRest(func(*tenant) { h.m.options.MaxCallTime = limit })
+}
+
 // atRest changes the tenant between its turns.
 func (h *fakeHost) atRest(change func(*tenant)) {
 	h.await("the tenant rests", func() bool {
