@@ -14,6 +14,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host"
+	"github.com/flotilla-db/flotilla/internal/machine/porttest"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
@@ -44,7 +45,7 @@ func check(t *testing.T, err error) {
 func newCluster(t *testing.T, size int, file []byte) *cluster {
 	c := &cluster{t: t}
 	for i := range size {
-		c.nodes = append(c.nodes, &node{name: fmt.Sprint("n", i), addr: "127.0.0.1:0"})
+		c.nodes = append(c.nodes, &node{name: fmt.Sprint("n", i), addr: porttest.Reserve(t, "127.0.0.1")})
 		c.start(c.nodes[i])
 	}
 	t.Cleanup(func() { c.stop(c.nodes...) })

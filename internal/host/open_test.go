@@ -11,6 +11,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host"
+	"github.com/flotilla-db/flotilla/internal/machine/porttest"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -26,7 +27,7 @@ func TestWorkThatEndsWhileTheHostOpens(t *testing.T) {
 	dir := t.TempDir()
 	fs, err := disk.NewOS(dir)
 	check(t, err)
-	n := &node{name: "n0", addr: "127.0.0.1:0", fs: fs}
+	n := &node{name: "n0", addr: porttest.Reserve(t, "127.0.0.1"), fs: fs}
 	c := &cluster{t: t}
 	c.start(n)
 	for i, name := range []string{"damaged", "missing"} {

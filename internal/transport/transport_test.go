@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/machine/porttest"
 )
 
 type message struct {
@@ -34,7 +35,7 @@ func start(t *testing.T, o Options, tune ...func(*limits)) *node {
 		f(&l)
 	}
 	if o.Listen == "" {
-		o.Listen = "127.0.0.1:0"
+		o.Listen = porttest.Reserve(t, "127.0.0.1") // for one that is dialled, or starts again, after it has closed
 	}
 	tr, err := listen(o, l)
 	if err != nil {
