@@ -153,11 +153,11 @@ func TestCredentials(t *testing.T) {
 func TestFaultsEndInErrors(t *testing.T) {
 	b := storetest.Start(t)
 	defer func(was time.Duration) { stall = was }(stall)
-	stall = 300 * time.Millisecond
-	s := open(t, b.URL+"&region=us-east-1")
-	for _, fault := range []storetest.Fault{storetest.Cut, storetest.Hung, storetest.Full} {
-		b.Set(fault)
-		err := s.Put(t.Context(), "a", strings.NewReader("x"))
+	for _, fault := range []storetest.Fault{storetest.Cut, storetest.Full, storetest.Hung} {
+		if b.Set(fault); fault == storetest.Hung { // the others may take as long as the machine needs
+			stall = 300 * time.Millisecond
+		}
+		err := open(t, b.URL+"&region=us-east-1").Put(t.Context(), "a", strings.NewReader("x"))
 		if err == nil || errors.Is(err, ErrRefused) != (fault == storetest.Full) {
 			t.Errorf("fault %d: %v", fault, err)
 		}
