@@ -332,4 +332,10 @@ func (b bell) wait(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func sleep(ctx context.Context, d time.Duration) bool { return bell(nil).wait(ctx, d) }
+// sleep sets no timer that is due at once, which can crash the race detector in a test's bubble.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return ctx.Err() == nil
+	}
+	return bell(nil).wait(ctx, d)
+}
