@@ -11,7 +11,7 @@ import (
 )
 
 // Backlog returns how many written bytes the kernel has yet to send, and whether the client's host has
-// acknowledged everything, a CloseWrite included. It fails once the connection has been reset.
+// acknowledged everything, a CloseWrite included. It fails once the client has closed or reset the connection.
 func (c *passedConn) Backlog() (unsent int, acknowledged bool, _ error) {
 	conn, ok := c.socket.ordinary().(syscall.Conn)
 	if !ok {
@@ -26,8 +26,8 @@ func (c *passedConn) Backlog() (unsent int, acknowledged bool, _ error) {
 	if err = cmp.Or(closed, err); err != nil {
 		return 0, false, err
 	}
-	if info.State == unix.BPF_TCP_CLOSE {
-		return 0, false, unix.ECONNRESET
+	if info.State == unix.BPF_TCP_CLOSE || info.State == unix.BPF_TCP_CLOSE_WAIT {
+		return 0, false, unix.ENOTCONN
 	}
 	return int(info.Notsent_bytes), info.Notsent_bytes == 0 && info.Unacked == 0, nil
 }

@@ -3,6 +3,7 @@
 package fastpath
 
 import (
+	"io"
 	"net"
 	"testing"
 
@@ -24,6 +25,22 @@ func TestTheKernelKeepsLittleForAClientThatDoesNotRead(t *testing.T) {
 	must(0, taken.Detach())
 	if unsent := must(unix.IoctlGetInt(taken.FD(), unix.SIOCOUTQNSD)); unsent > 256<<10 {
 		t.Errorf("it keeps %d KiB", unsent>>10)
+	}
+}
+
+func TestABacklogFailsOnceTheClientHasClosed(t *testing.T) {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer l.Close()
+	client := must(net.Dial("tcp", l.Addr().String()))
+	c := &passedConn{socket: newSocket(must(l.Accept()))}
+	defer c.socket.Close()
+	if _, _, err := c.Backlog(); err != nil {
+		t.Errorf("while it is open: %v", err)
+	}
+	client.Close()
+	must(io.ReadAll(c.socket.ordinary()))
+	if _, _, err := c.Backlog(); err == nil {
+		t.Error("it passes for open")
 	}
 }
 

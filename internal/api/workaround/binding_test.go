@@ -3,6 +3,7 @@ package workaround
 import (
 	"context"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 )
@@ -52,6 +53,36 @@ func TestAMoveNeedsAReason(t *testing.T) {
 		tracker.byID["old"] = &c.conn
 		if got := tracker.ask(context.Background(), move{binding{Conn: "old", Call: 3}, c.fresh}); got != c.want {
 			t.Errorf("%s: %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+// A closingConn has its client's orderly close read just after the probe.
+type closingConn struct {
+	connFrom
+	tracker *Tracker
+	ended   error // before the probe
+}
+
+func (c *closingConn) Backlog() (int, bool, error) { return 0, false, c.ended }
+
+func (c *closingConn) CloseWrite() error {
+	c.tracker.Closed(c, true)
+	return nil
+}
+
+func TestACloseFromBeforeTheProbeDoesNotAnswerIt(t *testing.T) {
+	for _, left := range []unread{fewRows, manyRows} {
+		for ended, want := range map[error]fate{nil: held, net.ErrClosed: lost} {
+			tracker := New(Options{})
+			old := &directConn{
+				Conn: &closingConn{tracker: tracker, ended: ended}, id: "old", calls: 3, spares: true,
+				last: answer{bound: true, left: left, progress: sent}, ended: make(chan struct{}),
+			}
+			tracker.direct[old.Conn], tracker.byID[old.id] = old, old
+			if got := tracker.ask(t.Context(), move{binding{Conn: old.id, Call: 3}, true}); got != want {
+				t.Errorf("with rows left %d, and the end %v: %d, want %d", left, ended, got, want)
+			}
 		}
 	}
 }

@@ -46,18 +46,24 @@ func (t *Tracker) fate(ctx context.Context, m move) (fate, error) {
 		t.mu.Unlock()
 		return f, nil
 	}
-	c.baton, c.last.progress = nil, probed
+	c.baton = nil
+	socket, ok := c.Conn.(TCPConn)
+	if !ok {
+		t.mu.Unlock()
+		return lost, nil
+	}
+	// A close that came before the probe is no answer to it, even if it has yet to be read.
+	unsent, _, ended := socket.Backlog()
+	if ended == nil {
+		c.last.progress = probed
+	}
 	mayBeBlocked, pause := c.last.left == manyRows, c.turnaround+skimTime
 	t.mu.Unlock()
 
 	// A client that holds an idle connection answers its end by closing it. If it has stopped reading rows,
 	// only its host acknowledges the end. A host that has forgotten the connection resets it, and one that
 	// cannot be reached does none of these.
-	socket, ok := c.Conn.(TCPConn)
-	if !ok {
-		return lost, nil
-	}
-	if unsent, _, err := socket.Backlog(); mayBeBlocked && err == nil && unsent > 0 {
+	if mayBeBlocked && unsent > 0 {
 		return held, nil
 	}
 	_ = socket.CloseWrite() // if it has ended already, that is reported all the same
