@@ -50,6 +50,13 @@ A read of at most one row, of any size, is thereby as safe as a write.
 | Refused, all after a `get()` of five rows | 2 of 10,000 | 1 of 10,200 |
 | With an `all()` of 300 rows | 11 ms | 25 ms |
 
+**A close that was read late passed for the answer to a probe.** A proxy had closed the first connection when it lost a `COMMIT`, but its node was asked before it had read that. The node ended its half,
+saw an orderly close, and let the stuck transaction go on. `native-connections.test.js` failed once so, and does every time if closes are reported 30 ms late. The node now asks its kernel first, and probes only a connection that is open.
+
+**How often a sound `get()` of a few rows is refused.** On crowded CPUs, 44 of 3,107 moved to a new connection, and in 8 of those the client had closed the old one by itself. That is forgiven only to a host that the node has seen leave rows unread
+within the last minute. So "no sound transaction is refused" in `transactions.test.js` asked for more than is promised, of new nodes: a copy of it failed 2 of 28 runs, and 2 of 29 with the fix above.
+It now first leaves rows unread at each node, with which the copy failed none of 25, and forgave 6 such closes.
+
 ### Without `?transactions=yes`
 
 Every interactive transaction is refused. Read-only ones used to be taken, and could stay open, so that reads went stale under default settings. `TestTheNativeClientReadsNothingStaleAfterALostCommit` holds that mended.

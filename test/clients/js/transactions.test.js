@@ -134,9 +134,14 @@ for (const route of /** @type {Route[]} */ (["direct", "balancer"])) {
 
 for (const route of /** @type {Route[]} */ ([...open, "hiding proxy"])) {
   test(`native, ${route}: no sound transaction is refused`, async () => {
-    const { url, authToken, rows } = await setUp(route);
+    const { name, url, authToken, rows } = await setUp(route);
     const db = new Database(`${url}?transactions=yes`, { authToken });
     const many = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT i FROM n";
+    // After a get() of a few rows the client's pool may close the connection. A node can tell that from a
+    // lost call only if it has seen this host leave rows unread.
+    for (const node of String(process.env.NODES).split(",")) {
+      new Database(`http://${node}/db/${name}/`, { authToken }).prepare(many).get([20000]);
+    }
     for (let i = 0; i < 100; i++) {
       db.transaction(() => {
         db.prepare("INSERT INTO t VALUES (?)").run([i]);
