@@ -32,7 +32,7 @@ file is put back or --retire names it.
 
 The job runs in the cluster, so it outlives this command. Databases that are created or imported
 later are migrated as they arrive. Without DIR, the command lists the cluster's migrations.
-docs/reference/migrations.md shows how to undo a bad one.`
+docs/guides/migrate.md shows how to undo a bad one.`
 
 const (
 	// doubtPatience is how long the command waits to learn whether a failed trial changed anything.

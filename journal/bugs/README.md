@@ -3,7 +3,7 @@
 One file for each: how it showed, its cause, the fix, its test and what it cost. A number in a file's name is from the list of bugs that
 were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
-**Open**, and so among the [known issues](../../README.md#known-issues)
+**Open**, and so among the known issues in [the README](../../README.md#known-issues) or [the manual](../../docs/known-issues.md)
 
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
 - [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)

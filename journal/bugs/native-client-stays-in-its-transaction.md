@@ -11,7 +11,7 @@ Its reads are those of the transaction too:
 
 - They show its own writes, which are never committed. A right answer on another connection then looks stale beside them. In six runs under load, three had
   such pairs, 30 in all. In each the earlier read came from a `Database` that was stuck, and no read missed a committed write.
-- If a deferred transaction had [given up the lock for a long read](../../docs/reference/reports.md#what-a-report-sees), they stay on its snapshot, and are stale:
+- If a deferred transaction had [given up the lock for a long read](../../docs/reference/large-work.md#long-reads), they stay on its snapshot, and are stale:
   the stuck `Database` counted one row after another had been told that the second was committed. Without the long read, that read failed instead.
 
 **Cause.** After a call without an answer, the package keeps its baton and its transaction, even if that call closed the stream. So it sends the

@@ -17,6 +17,6 @@ half a second of its admission, so that its leaders can speak.
 `sim.TestStopJustAfterAStartListensForItsLeaders`.
 
 **Cost.** Such a stop takes up to 3 s longer. It exits 75 even if the missing entries would not have changed the file. An offer has one more
-field, so frames have a new format, and an upgrade across this fix [stops all nodes at once](../../docs/reference/operations.md#upgrades). The data stays as it is.
+field, so frames have a new format, and an upgrade across this fix [stops all nodes at once](../../docs/guides/operate.md#upgrades). The data stays as it is.
 
 **Found by.** A tester of the fix for [a stop just after a start](stop-before-admission-exits-0.md).

@@ -13,3 +13,11 @@ At first it probed the store instead, which says nothing of the leader's own rou
 
 One guess was wrong: that a replica needs no reserve for what it had when the saver first saw it. A database can be created and written between two looks.
 Only what a node has at its start is left out now.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Gaps
+
+On a full disk, or if `--log-limit` holds only a second or two of writes, those that outrun the uploads are refused to avoid a gap. That ends within ten seconds if the bucket hangs, and at once if it fails. After a reboot of all machines it can last for [the 35 s](../../docs/reference/backup.md#states), also if a sixteenth of the disk and the log cannot hold the writes of that time.

@@ -120,3 +120,44 @@ and so to regroup instead of keeping an index.
 Changes from before a replica began to record its last one are still joined by content. A gap remains, and is listed, if a node dies while the bucket is away and every log is freed before it returns.
 
 Before those repairs, of 120 forks at random moments, under kills, pauses and a cut, hung and full bucket, 115 matched the clients' history and 5 were refused.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Recovering a cluster
+
+If the bucket has lost any one object, or both objects of an upload that is some seconds old, the recovery is either whole or says what it lacks. It exits 3, and names the databases, if:
+
+- some are missing, or end before a gap or before what is known to have been saved;
+- the archive ends over a minute before `--lost-at`;
+- some are left from an earlier recovery that had other data, such as a rehearsal. Later holds and withdrawals are taken all the same;
+- with `--at`, a wrong clock leaves a deletion or the migrations in doubt, or a migration had run that was not yet saved.
+
+### Replacing an archive
+
+An old archive is marked as outdated when the next begins, or after a stop at the first revocation or suspension. Until it is, those answer `OUTCOME_UNKNOWN`. If you have deleted it, repeat the start or stop with `--discard-unsaved`.
+
+`backup start` takes the bucket's URL, or that of the cluster's present archive, and refuses any other archive's.
+
+### HTTP
+
+All need an admin token. A state that is not saved is 409 `NOT_RESTORABLE`, with the nearest points in `before` and `after`.
+
+| Request | Does |
+|---|---|
+| `PUT /v1/backup` `{"url","keep"}`, `DELETE /v1/backup` | Starts or changes; stops. `keep` is a duration such as `"30d"`. Both take `?discard_unsaved=1` |
+| `GET /v1/backup` | `{"state","lag","behind","gaps","bytes","drills","problems"}`. `lag` is in seconds, and `behind` counts databases |
+| `POST /v1/backup/verify`, `/drill` | 202. `unverified` in the status counts down, and `drills` counts the databases whose last one passed |
+| `POST /v1/backup/rekey` | 200 |
+| `GET /v1/backup/restores` | `{"restores":[{"name","done","total"}]}`: the bytes fetched for each fork, restore and undelete that is running |
+| `POST /v1/backup/recover` `{"from","at","lost_at","keep_tokens"}` | 202. `GET` gives `{"state","total","done","alive","problems","databases"}`, until `state` is `complete` or `incomplete` |
+| `GET /v1/databases/{name}/history` | `{"bookmark","saved","ranges"}` |
+| `POST /v1/databases/{name}/fork` `{"name","at","migrate"}` | 201 and `{"name","bookmark","time"}` |
+| `POST /v1/databases/{name}/restore` `{"at"}`, `{"before_migration"}` or `{"undo":true}` | Restores or undeletes, and answers `{"name","bookmark","time","undo"}`, with a `note` about ids, or `unchanged` if there was nothing to do. Also takes `migrate`, `again`, `only_deleted` and `dry_run`. A dry run answers `batches`, which it also calls `commits`, and `uncounted` if there may be more |
+| `DELETE /v1/databases/{name}?erase=1` | 202 while packs or uploads still have its changes, so repeat it; then 200. `not_erased` lists what it leaves |
+| `GET /v1/databases?deleted=1` | What can be undeleted |
+
+### Outdated archives
+
+A recovery from an outdated archive takes the revocations of the later ones beside it. Without those, every database needs new tokens, unless `--keep-tokens` says that none was revoked. Repeat any hold or withdrawal that was made while backup was off.

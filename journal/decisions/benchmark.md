@@ -73,3 +73,23 @@ first change to each page logs the whole page, and it wrote 27 to 208 kB per pos
 of recycled WAL segments, and 30 minutes or 16 GB between checkpoints and autovacuum's visits. Give
 it `--warm-up 40s` too. A run then pays for no checkpoint or vacuum, which flatters it.
 `--set` tries others.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### The workload's tables
+
+accounts(id INTEGER PRIMARY KEY, code, name, balance)        -- 200 rows, Zipf(1.2) use
+      entries (id INTEGER PRIMARY KEY, ref UNIQUE, posted_at, memo) -- ref: a random UUID
+      lines   (id INTEGER PRIMARY KEY, entry_id, account_id, amount)
+                                                      -- indexes (account_id, id) and (entry_id)
+
+### PostgreSQL
+
+It is given the easier job. Its client sends each firm's requests straight to the right primary, on
+one connection, as prepared statements in the binary protocol. It stores no idempotency keys, and
+the audit waits for its standbys to replay the log but does not compare them. Its rows take about
+twice the disk, and it reports CPU and disk bytes but no memory or syncs.
+
+It takes every `--shape` but `cold` and `zoned`, and `--reference`, which at full size needs 111 GiB. `--set` overrides [its settings](../measurements/benchmark-method.md#postgresql).

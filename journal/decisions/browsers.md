@@ -14,3 +14,11 @@ a page can change but not remove, or a browser's `User-Agent`. Node.js sends `Ac
 `Sec-Fetch-Site`, a pair that browsers send together or not at all. The fast parser takes only a POST without `Origin`, so it is unchanged.
 
 This rests on what browsers are specified and known to send. The tests send those headers; they do not rebind a real browser.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### The client port
+
+Against DNS rebinding, it answers browsers only under addresses, names without a dot, `.localhost`, `.local`, `.internal`, its own names, and those given with `--allow-host`.

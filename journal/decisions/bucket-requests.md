@@ -43,3 +43,25 @@ By `perf`, backup took about 7 of a write's 197 µs, and keys that expire about 
 In those ten minutes, 47 of the 58 seconds with a p99 above 170 ms lay between seconds 318 and 433. There some nodes read 30 to 50 MiB a second, where they otherwise read 10.
 A regrouping went at the disk's pace, twenty times as fast as packs came, and decrypted and decompressed each byte twice. It now authenticates without decompressing, and goes four times as fast as packs come, within 90 s.
 On three reference nodes with a quarter of the data and 5 GiB disks, so that packs are regrouped sooner, 13,500 writes a second for 220 s had a p99 of 57 ms before and 39 after. That is one run each, on a shared machine, and the old build's spikes were mild at that size.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### The lag
+
+The *lag* is the age of the oldest acknowledged write that may not be saved. Until a new leader has read the bucket, it can be as much as the archive's age.
+
+### Checks
+
+| The nodes | How often |
+|---|---|
+| Read the key, which shows a bucket that is away | Each minute |
+| Look for the newest objects | Each minute, or every ten while they save nothing. A rollback takes the sign of life back too, and has them look at once |
+| Look for all other objects | Those of one database a minute on each node: all within an hour at best, and a week at worst |
+| *Verify:* read each database's latest state back. Damage to an older state shows only when that is restored | Always, at 64 KiB/s, which takes a week for 40 GB |
+| *Drill:* restore each database into a temporary file, and have SQLite check it | Every four weeks |
+
+### Cost
+
+By our count, not by measurement, each hour of month end adds about $0.10 for requests, and $0.60 for keeping its changes for 30 days.

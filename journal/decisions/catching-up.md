@@ -84,3 +84,12 @@ a node could fetch the routes of its busy replicas before it says that it is rea
 In one run of `kill/8s`, 342 calls were refused and 1,618 found no connection. The leaders were even after 40 s, with single seconds of 200 to 350 ms on the way. It should probably not be ready until it has the CPU to forward.
 
 **A node that is stopping waits** some 10 s for the one before it to replay its log and warm its files, so a rolling restart of five takes 80 s.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Where progress can stall
+
+- If a database is written faster than a new replica can be copied, some writes get `NOT_APPLIED`, large ones first, until that has caught up. A copy starts again if the leader changes, or is out of reach for 10 s.
+  A replica that already votes and cannot keep up only stays behind, and costs no writes. Status names either.

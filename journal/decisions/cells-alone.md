@@ -57,3 +57,46 @@ With the model corrected, the simulation showed that the root stayed behind in t
   router's relay, would make that the number of cells.
 - Every move of a shard's replicas makes a new version of the topology, though [only the change travels](thousand-nodes.md).
 - A split whose heir loses all its replicas has no rescue.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Growing and shrinking
+
+Start nodes with `--join` and `--zone`, in any order. They fill the cells to seven. Then one cell grows to ten, and splits in two, which share any nodes that are down.
+A cell that falls below five borrows a node, or merges with another. Cells whose nodes are all up also exchange nodes, or merge, until each can lose
+a zone. If the nodes do not allow that, `flotilla status` names the cells. Least data moves if you add to each zone in turn.
+
+A cell that has 5% more than its fair share of the names, or 10% less, hands a range to another or is given one. Its databases move
+one by one, and go on serving. If a part of the directory has to be split for that, its upper names cannot be looked up or created until
+their rows are copied. Nodes that have used them before are not held up.
+
+### Reaching the right cell
+
+Any node takes any call. One in another cell costs a hop, and keeps a link to each node that it has called in the last 30 s, up to 1,024.
+A node's first call to a database costs one more round trip, or three while a node of its cell is down.
+Nodes do not redirect to each other, since stock clients would drop their token. There are two ways to save the hop.
+
+**Keep the URL.** `PUT /v1/databases/{name}` answers with a `"node_url"` at a node of the database's cell. It goes on working if the database
+moves, but not while that node is down, so a client needs another node to fall back on.
+
+### When a cell is down
+
+| | |
+|---|---|
+| Its databases | Calls get `NOT_APPLIED`. Its names cannot be created or deleted |
+| Other cells' databases | Served as usual, also by a node that has just started |
+| Listing | `flotilla db list` prints the rest, names the missing cells, and exits 3. `db export --all` and the plain list of the API are refused |
+| Rescues | No disk is given up, so a database in another cell that has lost its majority waits until the cell is back. Do not name a cell as lost to get past that: it gives up the cell's databases |
+| Migrations | One that has been released goes on in the other cells. A new one waits, as does the listing of `flotilla migrate`. A withdrawal ends as `OUTCOME_UNKNOWN`: it holds in the cells that reach the root, and must be repeated |
+
+One cell also holds `_root`, which has the list of nodes and the migrations. While that cell is down, no node can join or leave, and no
+migration is released. Each part of the directory keeps a copy of the released migrations and of the holds. So a creation in another cell
+succeeds with its migrations. It first waits about 5 s for the root only if one is on trial or paused. A restore, fork or undelete always does.
+
+### The routes for cells
+
+- `GET /v1/cells`. [The cells](../../docs/reference/cells.md): `{"cells":[{"cell","share","fair_share","weight","pressure","moved":[NAME],"nodes":{NAME:ADDRESS},"ranges":[{"from","to"}]}]}`.
+- `POST /v1/cells/{cell}/weight` `{"weight"}`. [Gives the cell more or fewer names](../../docs/reference/cells.md#placing): 0, or 0.01 to 100. 404 if there is no such cell.
+- `POST /v1/databases/{name}/move` `{"cell"}`. Starts to move the database there, and keeps its name there; 0 releases the name. 409 if there is no such cell.

@@ -92,3 +92,47 @@ Reading the sandbox found that a `NATURAL JOIN` would have shown the entries, as
 `test/feed` ran seven histories of kills, restores, deletions and namesakes, and both consumers missed nothing.
 Turning it on under load in `test/upgrade` found that each database's second lone write failed with `SQLITE_NOMEM`: making the table had left its compiled statement stale.
 A test of a rescue found that `mirror --once` exited 3 for as long as lost nodes were listed.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Settings
+
+A name in `--tables` must be a table of the database, or of one of 256 that are sampled, unless you add `--future-tables`.
+
+### The mirror
+
+- Each table begins with `_database` and `_key`. It has the columns that any database has, without types. A tenant's column with one of those two names gets another underscore.
+- That may be 2,000 columns in all. A database that would add more waits, with a warning, so mirror tenants who define their own tables apart, with tokens that have `--match`.
+- It follows [most migrations](../../docs/reference/feed.md#events) in place. After any other event with `resync` it copies that database anew, at about 40 MB/s.
+- A database that is deleted, or whose feed is off, leaves the mirror.
+
+### Events
+
+A `schema` event has `tables` if the transaction only created or dropped tables, and added, dropped or renamed columns, each before it wrote to that table. Its rows then follow as a commit.
+A table's new name, a rebuild and `ALTER COLUMN` give neither. A dropped table has no columns, and a new column has its `value` in all earlier rows:
+
+```json
+"tables": [{"table": "invoices", "columns": [{"name": "id", "was": "id"}, {"name": "currency", "value": "EUR"}]}]
+```
+
+### Cost and limits
+
+On three [reference nodes](../../docs/internals/benchmark.md#reference-nodes) with firms of half the size, at the load that 15,000 writes a second put on each of five, the mirror had every commit within 1.5 s and took 0.6 of a core.
+Writes' p99 rose from 21 to 112 ms. [The journal](change-feed.md) has the method.
+
+| | |
+|---|---|
+| What is kept | 24 hours, up to 64 MiB or an eighth of the database's size limit; `--keep`, and `--max-size` up to 256 MiB. It counts in the database's size, but the limit rises to match |
+| What has expired | Is never read, but stays in the file until later writes trim it, and in backups for as long as those are kept |
+| One commit | 16 MiB and 250,000 writes of rows. More is a `reset` |
+| Names of tables and columns | 8 MiB in what is kept, where they are repeated after each resync. More is a `reset`, and trims all before it |
+| Not recorded | Virtual tables, virtual columns, SQLite's own tables and `user_version`. A table with columns named `rowid`, `oid` and `_rowid_` may make each write a `reset`, and then the mirror refuses its database |
+| A full disk | A write whose entry needs a new page is refused. One that deletes rows runs, and may trim the oldest commits |
+| The cluster | Needs version 4 |
+
+### Reading it yourself
+
+To follow a fleet, keep a cursor and a `version` for each database. Read a listed one to its end unless its version is the one that you kept; an empty version means that it may be deleted.
+A `complete` list has all databases, so also read those that it lacks. An export has its cursor in the table `libsql_flotilla_feed_cursor`. No read is billed.

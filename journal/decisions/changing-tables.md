@@ -138,3 +138,23 @@ that for itself. An import renames the `_flotilla_*` tables of an older export, 
 
 MikroORM knows no such prefix, and its schema update failed on `DROP TABLE IF EXISTS libsql_flotilla_keys`. That statement now does nothing, since the tenant has no
 table of that name. Without `IF EXISTS` it is still refused.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Changing a table
+
+- A new type converts their values: `'007'` becomes `7` in an `INTEGER` column. No trigger fires.
+- It fails, and changes nothing, if a row would break a constraint, or a stored generated column would no longer match.
+- A full-text table with external content is rebuilt, and a contentless one that would go stale makes it fail. Other copies are yours to update.
+- It cannot change a column's name, its `PRIMARY KEY` or `UNIQUE`, the type of a primary key, or a generated column.
+
+### Dropping or rebuilding a table
+
+To rebuild a table and keep its children, do one of these. Do not rename the old table first: its children would follow it.
+
+- Use [a migration](../../docs/reference/migrations.md#foreign-keys).
+- Call the new table `__new_NAME`, as drizzle-kit does, or `_alembic_tmp_NAME`. The old one is then dropped as if foreign keys were off. Outside a transaction, the two must have the same rows.
+- Copy all rows to a `NAME__temp` with the same primary key, and drop the old table within a transaction, as GORM does.
+- Send the whole rebuild on one stream, with `PRAGMA foreign_keys = OFF` ahead of any `BEGIN`, and `ON` at the end.

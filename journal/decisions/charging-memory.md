@@ -35,3 +35,19 @@ unfinished messages, calls of 199,000 requests, and 30 MB of column names. No no
 | One node, 44 clients, writes of 220 MB, and 8,700 sockets that fill their allowances, 70 s | 2,291 | All 279 succeeded |
 
 Those sockets alone took 1,070 MiB that is only measured. Charging their allowances would let a flood of sockets shut out a modest one.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### The shares of memory
+
+| | Limit | Beyond it |
+|---|---|---|
+| One connection to SQLite | 512 MiB; 128 MiB on a snapshot | `SQLITE_NOMEM`, and its transaction is rolled back if it has written |
+| All such connections beyond their first 4 MiB, and running calls' results beyond 1 MiB | 1 GiB, a quarter of it for one database's snapshots | `NOT_APPLIED` |
+| What open transactions keep of those 4 MiB, beyond 512 KiB each, or 1 MiB on a snapshot | A sixth of the node's memory, a quarter of it for one database's snapshots | `NOT_APPLIED`, and the transaction is lost |
+| Writes that need over 1 MiB, until they are in the file | A twelfth of the node's memory, and one write more | The call waits up to 10 s, the oldest first, and then gets `NOT_APPLIED` |
+| Bodies and results over 16 KiB | 384 MiB for each. One database gets a third, and no more than it leaves | A body waits 5 s. It is then refused like any call, or with 503 if it has no baton, or its socket closes with 1013. A result is dropped, with `OUTCOME_UNKNOWN` |
+| The buffers of [large cursors](../../docs/reference/large-work.md#large-results), at the node with their clients | 256 MiB, or about 370 cursors, and half for one database | The cursor waits 5 s, and then ends early with `OUTCOME_UNKNOWN` |
+| Requests, streams and stored SQL of sockets, beyond 64 KiB each. A request counts 16 KiB for its answer, and a fetch 32 | Another 384 MiB, likewise | The socket is not read until there is room. With no request in flight, it closes with 1013 after 5 s |

@@ -116,3 +116,12 @@ out the files that only parse URLs and settings (32 and 11 cases, which pass).
 - *getAutocommit()* expects a stream to be in autocommit mode after `INSERT OR ROLLBACK` has failed.
   Flotilla reports a transaction until the client rolls back, since that is how long it refuses the
   stream's statements.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### When a transaction fails
+
+After such a rollback, or a refused `BEGIN` or `SAVEPOINT`, the stream's statements fail, so that none commits by itself. That lasts until it sends `ROLLBACK`, a `BEGIN` by itself, or a `COMMIT` by itself, which fails.
+A `ROLLBACK` of unknown outcome counts if `get_autocommit` follows it in its call.

@@ -28,3 +28,23 @@ refusal would still commit the `DELETE` after it, and `PRAGMA foreign_keys` had 
 
 **After a failed sync,** Linux may mark the pages clean and keep them in its cache. A node that restarts two seconds later reads them back, syncs again with success, and
 takes them for durable. This was reasoned and not reproduced. Staying down has a price: if every disk fails a sync at once, the cluster waits for a person.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### The command line
+
+- Sizes and durations take units, such as `256MiB` and `30d`. No command takes a URL for a path, or follows a redirect.
+- Without a terminal, a command that destroys data needs `--yes`.
+- A command gives up on a node that is silent for `--timeout` (a minute), or 60 times that for an export, import or verification. `--max-time` bounds the whole command.
+
+### Running SQL
+
+flotilla sql acme < script.sql
+    flotilla sql --all --format csv "SELECT count(*) FROM entries"     # one read on every database
+
+A script stops at its first error, and says which lines were committed, which were rolled back, and which may have been either. One that is not UTF-8 does not run at all. As in `sqlite3`, CRLF inside its strings becomes LF.
+
+Like [our clients](../../docs/guides/application.md#write-once), `flotilla sql` repeats a write or a `COMMIT` until it knows the outcome, at each address of `--url`, for up to 10 s.
+Once a transaction has failed, the shell and the console run nothing more until `ROLLBACK`. If its `COMMIT` is in doubt, send that again to find out.

@@ -71,3 +71,18 @@ There too, 10 s at each rate, three pairs side by side, all audited:
 
 So a write costs 5% more, and the most that gets through is 8 to 12% less. But the secure cluster held none of these rates, and so its highest is not shown to be within a tenth.
 Each step in the rate makes the pools grow, and we think that the handshakes which follow are the rest of the gap. A run that is long enough to outlast them was not made.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Limits on connections
+
+- Connections that have shown no good token. 256 MiB together: about 10,000, or 1,500 with TLS or outside the pipeline. Newcomers wait, and the oldest is closed once it has had 5 s, or 1 s in a flood.
+- TLS handshakes on a node that is short of CPU. A fifth of it, and less after 400 for each CPU in some 10 s. They wait; the newest and the oldest go by turns.
+- Unfinished handshakes on the peer port. 256, for 2 s each. The oldest is closed.
+- Nesting of a WebSocket message. 96 levels. The socket closes with 1002.
+
+### Connections to a node
+
+- Connections to a node. Half its limit of open files, 4,096 for each GiB of its memory, or 32,768, whichever is least. They wait to be accepted. Idle HTTP connections, and those without a good token, are closed. So are those of a database that has over a sixteenth, after their next answer or a second's wait for their client.

@@ -29,3 +29,30 @@ before any drops the old one. That makes three steps. Reading the files again on
 and open links, cached tokens and the data directory's fingerprint would each need a way to change in place.
 
 `security.TestTheSecretChangesUnderLoad` goes through the three steps beside writers that never repeat a call, and carries one stream through all nine restarts.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### The audit log
+
+| Field | Says |
+|---|---|
+| `subject`, `token_id` | Who, from the token. `flotilla token --admin` takes `--subject` too |
+| `from` | The connection's address, which may be your proxy's |
+| `action`, `database` | The method and the whole URL, which may have 8 KiB, or `sql`. Statements are not logged |
+| `with` | What else the body asked for, such as a fork's name, a migration's name or the lost nodes |
+| `made`, `scope`, `for` | The id, scope and subject of a token that it made. After a leak, revoke these too |
+| `outcome` | The HTTP status, or `aborted`. For SQL: `answered`, `not_applied`, `unknown` or `rejected` |
+| `request` | The same in both lines of one request |
+
+Requests without a good token, and those of a database's token, are only counted. A request that its token may not make gets only the second line.
+
+If [the log's reader](../../docs/guides/operate.md#monitoring) stalls for 0.1 s, lines wait for it in `tmp/audit` of the data directory, through a crash too. A restart may repeat some. If the disk is full, they wait only in memory.
+Once 1 MiB is waiting, the lines of refused requests are dropped and counted. No act goes without its lines: from 16 MiB that node answers `NOT_APPLIED` to SQL with an admin token
+and to the scope `provision`, and from 32 MiB to all that it would log.
+
+### The client port
+
+New connections use a renewed pair a second
+after the files change, and the old pair until both files match and the new certificate is whole and valid.

@@ -54,3 +54,13 @@ also found that a spill whose rename failed left its temporary file until the ne
 A marker file would be simpler than knowing every name. But it can rot or be deleted, and then a sound node does not start; and it says nothing about
 files that were added later. So the names are checked, one level down too. `tmp/` and `cluster.json` are names that anybody might use, and count as
 the node's only beside a segment, a replica's directory or a record with a good checksum.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Damage
+
+- A database's file belongs with the files `hashes` and `hot` beside it. One that is restored or edited alone counts as damaged for good.
+  One that was only touched, as by a copy or a `chown`, is read whole once, and SIGTERM waits for that.
+- Damage to a log's very last write, beyond one bit of a header or of a small write, looks like a torn write. That write is dropped, and its loss is caught like a restore.

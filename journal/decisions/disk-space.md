@@ -55,3 +55,18 @@ Three nodes took 4,000 writes/s on 100 databases. In a 20 s profile of one, the 
 A scenario assumed that a write which was granted leaves its leader above the reserve. In the simulator, with pieces of 512 bytes, it did
 not always: 246 KB were granted and 322 KB were then promised. The log takes more than its entries, in padding and in segments that it makes
 ahead. That comes out of the reserve, and makes the node hand its databases over until the log has been freed.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Full disks
+
+- Under load, a call is refused untried if one with the same statements has just failed to fit, and the database has freed no page since.
+- A database that depends on a follower without room for what it has missed waits for ten seconds. It then goes on, if those writes are safe on two others.
+  Until it has room, that replica counts as damaged: it can be salvaged, but not rescued.
+
+### File systems
+
+- Flotilla notices within a second if other programs take its space, but does not see a user's or a group's quota.
+- On ZFS or Btrfs even a write in place needs new space, which only the reserve covers. On a network or FUSE file system, a lack of space fails no sync.

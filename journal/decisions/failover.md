@@ -147,3 +147,23 @@ The dead node led more groups in the first run, and neither was audited. The ran
 
 The second run also showed one group campaigning 1,349 times in a second. With two nodes stalled, the leader's heartbeats ended each of the
 third's campaigns and started the next. Campaigns are now at least 10 ms apart.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Failures that need
+
+| What happens | What the cluster does |
+|---|---|
+| A process dies | Its busy databases elect new leaders at once, and idle ones at their next call |
+| A node goes silent | The same, after 750 ms. A busy one gets 200 ms, and up to a second where machines have stalled or are overloaded. Calls that were forwarded to it [go on at the next leader](../../docs/reference/guarantees.md#4-a-call-has-one-outcome) |
+| A node stays dead | After `--dead-after` (10 minutes), its replicas are rebuilt on other nodes |
+| One link is cut | Requests go through a third node. Busy databases pass to the replica that reaches both ends |
+| One disk is slow, or hangs | The node hands its databases over, and only forwards calls (`flotilla_disk_slow`). If a read never returns, its call ends after some 15 s: restart the node |
+| One busy node gets under half of its CPU | It hands its busy databases over, and fails `/readyz` (`flotilla_cpu_starved`). If other nodes are as short, nothing moves |
+| Two of a database's three nodes are down | Its calls get `NOT_APPLIED` at once, and the other databases go on |
+| All disks pause together | Nothing moves, and calls wait |
+| No disk keeps up | Each database has a share of its writes refused with `NOT_APPLIED` (`flotilla_admitted_ratio`) |
+
+To rehearse a slow disk, start a node with `--slow-while FILE`, and create that file. [The engine's page](../../internal/multiraft/README.md#thresholds) has the thresholds.

@@ -111,3 +111,12 @@ The last run (c5631841, after 85 s of load) wrote 163 ms after a kill, with 19 m
   Every busy database had written after 13 s. Nothing was done about it.
 - **The first seconds of a load** are lost to handshakes, in the nodes and in the generator, and to opening every database: two or three here, and eight in the wide shape.
 - A silence that is learned makes a real pause slower to notice for two to four minutes: one of 163 ms made it 262.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Health
+
+`/readyz` fails on a node that reaches no other, or fewer than half of its cell, and in a busy cell on one that is starved of CPU, has just been paused, or has yet to have CPU to spare since it started (20 s at most).
+After SIGTERM it fails, and the node serves for another 0.75 s. A WebSocket is then closed with 1001, once its requests are answered and its transactions have ended or had 5 s.

@@ -97,3 +97,26 @@ With no bound on its pools, an application that is short of CPU still drowns in 
 
 A line for every call would cost each write, and an id that no log has helps nobody. So a node logs a call only if it took a second, got no result, or asked, and at most 20 a second.
 For any other call, that test and writing the headers take 34 ns and allocate nothing. `Server-Timing` has the total and the statements' own time. Parting the lock from replication needs a field in the reply between nodes.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### All three clients
+
+A client leaves a silent node after about a second, and Go sends its writes elsewhere after 0.3 s. Behind a balancer that hides the nodes, a transaction waits until the balancer does.
+
+- `last_insert_rowid()` and `changes()` are refused where they would be wrong, as after a write under your own key.
+- NaN, and text that is not Unicode, are refused.
+- A result of up to 32 MiB arrives whole, and [a larger one](../../docs/reference/large-work.md#large-results) is streamed.
+
+### Go
+
+- Under heavy load, bound each pool with `SetMaxOpenConns`. A call takes about 160 µs of CPU, and one that waits takes more.
+- A text may have several statements, which take the arguments in turn. `$2` is always the second argument.
+- `client.Session(name)` is for tools such as shells: it sends `BEGIN` at once, and converts no value.
+- A `time.Time` is stored as text, and comes back from a column of type `DATETIME`, `TIMESTAMP` or `DATE`.
+
+### On the wire
+
+A body that starts with `{"begin":"RANDOM",` ends an earlier call with that name, and its transaction unless that has had a second call. So a repeated `BEGIN` does not wait for itself.

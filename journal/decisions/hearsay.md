@@ -57,3 +57,16 @@ The simulator now runs at version 4, but for the quarter of its seeds that allow
 Of the two histories above, the plain one goes on in `sim.TestRestartsInTurnBesideADeadMachineNeedNobody`. The bold one lost its write in 10 takes of 10, and waits in `sim.TestAStrictStartCatchesWhatNoKeeperWasTold`.
 
 Once, on five real processes, only A saw B's position before B was restored. The other three restarted, and A was killed. B waited for A, and in a build without hearsay it did not.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Restores that are not caught
+
+- **The node is alone in its cell, or every disk that knew better is restored too.** That looks exactly like a power loss. What a disk knows can lag by 0.2 s.
+- **The last disk that knew better is silent, and another that knew was restored and started without hearing from it.** That one can pass its start only if it had gone on without the silent disk or the node, as after a cut link.
+  The node's start then [looks like one restart beside one dead machine](hearsay.md#what-is-left). With `--trust-disks`, or before cluster version 4, two restores can pass in other orders too.
+  If the silent disk returns and finds two restored, it sets aside each replica with writes that the database lacks, and status is at risk until you purge those.
+- **You [confirm](../../docs/guides/recover.md#when-a-node-waits-for-a-witness) the node by mistake.** Each disk that knew better sets its replicas aside when it returns, however much has been written since, and status says so.
+  If no other node has gone on with the confirmed one by then, that one gives way instead.

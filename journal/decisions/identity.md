@@ -24,3 +24,19 @@ What remains is the design's: peers witness a random boot id and a synced positi
 **Its limit.** A witness stores what it saw with its next log write, at most 50 ms later. A rollback that no
 surviving peer has on disk or in memory cannot be seen; see [docs/reference/guarantees.md](../../docs/reference/guarantees.md).
 Holding each reply for the witness's sync would close that window at the price of a second sync per write.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### What is rebuilt
+
+| The disk | What is rebuilt |
+|---|---|
+| Is empty or was restored, or its log alone was | All its replicas |
+| Was missing for a while, and is back | Those that were replaced or created meanwhile |
+| Is a copy, started while the node runs elsewhere | Nothing: the copy exits |
+| Has a database file that is damaged, missing or older than the log | That file |
+| Has damage in the data of log entries that are still needed | The replicas whose entries those are |
+| Has one flipped bit elsewhere in its log, or a bad sector in a part that nothing needs | Nothing |
+| Has other damage in its log, such as a lost or unreadable sector | All its replicas |

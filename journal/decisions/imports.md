@@ -36,3 +36,13 @@ rebuilds it, but a file may come from elsewhere. So an index with such a word th
 
 Running out of time or memory is no longer blamed on the file, since a busy node can do that to a good one. Of too
 many keys the newest are kept.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Files that do not import
+
+- Is damaged. In a file from elsewhere only damage to its structure is found, not a changed digit. `sqlite3 FILE .recover` gets most of its rows out, if that `sqlite3` was built with the command. Debian 12's was not.
+- Has indexes that take over 20 s of processor time, and a second for each MiB, to check or rebuild. Raise `--import-check-time` at the node that you import through.
+- Has a `STORED` column that this SQLite computes otherwise, as with `round(2.675, 2)`. An `UPDATE` would change it, and not its indexes. Rebuild the table that the error names, with an ordinary column to keep the values, or a `VIRTUAL` one to take the new.

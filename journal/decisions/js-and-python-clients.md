@@ -63,3 +63,13 @@ Both pass the script of faults, and fail it with each of four plants. With rando
 Each request becomes a pipeline, so keys, tokens and limits need nothing new. A list of statements is one transaction and its failure an HTTP error, as libSQL's documents say. Its server runs them one by one and answers 200.
 Results beside an error would claim writes that were undone. DBeaver's driver, by its source, reads both forms; it was not run.
 A two-byte value takes thirty in Hrana, so such a list is limited to 1 MiB, and room for its growth is reserved first.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Python
+
+An `executemany` is all or nothing even if `isolation_level` is `None`. A node cannot call functions in Python. A savepoint needs a transaction, which it begins unless `isolation_level` is `None`.
+
+SQLAlchemy's URL takes the parameters of the Go client's, and Django's `OPTIONS` go to `connect`. Django's `atomic()` takes the write lock.

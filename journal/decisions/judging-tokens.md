@@ -24,3 +24,27 @@ The new build had other fixes too. The noise hides any difference under a factor
 |---|---|---|
 | With databases' tokens | 4,060, 2,938, 1,605 | 2,293, 3,122, 2,203 |
 | With an admin token | 1,903, 2,630, 2,971 | 2,872, 1,437, 2,865 |
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Tokens and revocation
+
+- If no replica of `_root` was in service, its disk may have been restored. The rescue then also ends all tokens from the secret, but the one that runs it. From then on `flotilla token --admin` needs the `--issuer` that the rescue and each 401 name, also after a recovery.
+
+### A node that is out of touch
+
+What else it takes depends on who made the token:
+
+| Made by | At a node that is out of touch | Its revocation answers 200 once it is on the disks of |
+|---|---|---|
+| The cluster: `flotilla token create`, `flotilla db token` | 503 for everything. Prometheus sees that node as down | Most nodes of every cell, and all but two |
+| The secret: `flotilla token --admin`. Or a build before 0.1.0 | `cluster init`. With `--secret-file`, which is not sent, also `status`, `node confirm` and `db rescue`. `/metrics` and what else `observe` may ask, if the node saw the others stop | Every node that is not named as lost |
+
+A revocation that reaches fewer is committed all the same, answers `OUTCOME_UNKNOWN` and names the nodes: repeat it when they are back.
+
+A node that may have forgotten a revocation does not count towards that half until it has been in touch itself:
+
+- For SQL, that is one whose disk was emptied, restored or is not yet checked, unless the whole cell answers.
+- For administration, it is any that has restarted, unless it is outside the root's cell and has heard all of its own.

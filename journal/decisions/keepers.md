@@ -139,3 +139,25 @@ restored, and then reaches only the lost nodes, keeps for them again.
 
 A log of d1d15c9 has no list. It waits once for one disk of every node that it shares a group with, since any of those may alone know, and then writes them down. It also gets a record of a new
 kind, which the old build refuses before it changes anything. Renaming the segments would have done the same, but not in one step.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### When an operator is needed
+
+| Cell | Needs no operator | Waits |
+|---|---|---|
+| Five or more | One dead machine or lost disk, with one restart at a time. Any restarts, once the rest have gone on without it | Nodes that start together just as another dies, as after a power loss that one machine does not survive. A node that starts while two others are away, unless it had gone on without them. Two nodes that are left within 10 s of being four, even if they are a database's majority |
+| Four | The same | Nodes that start together just as another dies. A node that restarts just as a second machine or disk is lost. The other two, if two fail at once |
+| Three | One dead machine, with restarts from 10 s after its death | A node that restarts just as another machine or disk is lost |
+
+- Three nodes must wait because, if A and B alone took a write, "A died and B restarted" looks the same as "A died and B was restored".
+  Nodes that start together must, since two of them may be restored. Two of five must, or either could be restored unnoticed while the other is dead.
+- Three nodes that have been alone for 10 s count as a cell of three. But two that are left of five [take no token](../../docs/reference/security.md#a-node-that-is-out-of-touch) unless they reach the root.
+- If two nodes have been alone for 10 s and one is lost, the other waits, even if a third returns.
+
+### Confirming a node
+
+A running node waits too if too few of its keepers are left. Start the nodes that it names. If only one of three can return, that one waits in its turn: confirm it, unless it was restored.
+`node confirm` ends a running node's wait only if those nodes run on new disks, and every database has a majority without the old ones, which it gives up.

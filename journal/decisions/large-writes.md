@@ -71,3 +71,31 @@ The memory is the most that any node had had by then.
 During the migration that dropped a column, 48 of the neighbour's 3,714 writes were refused because a node was overloaded. The cause was not found. No other call failed. Together the nodes took up to 21 GB of disk.
 
 Not measured: a cloud's disk, and any of it at month end. A write of up to 256 MiB to a small database still goes as one delta: with that small log, one of 226 MiB had 147 of the neighbour's 709 writes refused.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Large writes
+
+| While it runs | |
+|---|---|
+| Reads | Go on, and see the state before. During a restore they wait instead, and can get `NOT_APPLIED` |
+| The database's other writes | Wait for 15 s, and then get `NOT_APPLIED` |
+| Other databases | Come first, for the CPU and the disk |
+| Time | The call's 30 s grow by as much for each 64 MiB that it reads or writes, up to twice the database. Staging counts neither there nor against a key's lifetime. Give your client a timeout to match, and an [idempotency key](../../docs/reference/other-clients.md#retrying) if you may repeat the call. Give `flotilla migrate` a longer `--stall-timeout` |
+| Disk | Each replica needs twice what the write rewrites, and once what it adds. The leader needs up to six times what is rewritten free, for temporary files: 12 GiB to `VACUUM` 2 GiB. Else it gets `NOT_APPLIED` |
+| Its size | As listed, it includes what is staged. If the write fails, that is cut off again, at the latest with the database's next call. SQLite ignores it in a file that was copied or salvaged meanwhile |
+| [Backup](../../docs/reference/backup.md) | Saves the staged pages like any changes, so every moment stays restorable |
+
+An interactive transaction may be as large, within `--max-transaction-time`. It gets `NOT_APPLIED`, and must start over:
+
+- once, if it is the first to outgrow memory in a database under 224 MiB;
+- if it is left open by a call that has also committed a large write.
+
+### Large results
+
+- One row may still have only 32 MiB. So may all steps' column names and first 2 KiB together. A node keeps 64 such results at once, and half of them for one database; without room, the call gets `NOT_APPLIED`.
+- Keep reading: a pause of 30 s closes an HTTP connection.
+- If the node that has the rows is lost, the cursor ends with an `error` entry, `OUTCOME_UNKNOWN`. The rows of a step are whole only once its `step_end` has come.
+  A node with many slow readers passes large rows on in pieces. Half a row can then precede that entry, or the socket close.

@@ -38,3 +38,18 @@ A node that is paused after it has begun a request still finishes it.
 after the export that a restore takes next. Checking again at the commit still leaves a gap between that check and the log, and ending the
 leadership would abort administrators' transactions too. But a database's calls run in turns, and a read is answered only once all earlier
 turns have committed. So the revocation ends with a `SELECT 1`. It can wait as long as one statement runs, and costs an ordinary write nothing.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Requests that arrive late
+
+A free name has an id too, and each creation and deletion gives the name a new one. A request with an old id changes nothing, and gets 409, or 404 if there is no database.
+A `revoke` also takes `&cutoff=`, from the same answer, and then spares tokens that were made after another revocation. The repeat of an interrupted one finishes it, and then gets 409, or 200 if there is a backup to tell. So does that of a hold.
+
+Other requests act on whatever they find. A late `rescue` or removal could give up a node that has come back, and a late `confirm` admit a disk that has been restored.
+So give these, or any other change but a creation, the text from `GET /v1/deadline` as `?deadline=`.
+A request that has not begun within 10 s then changes nothing, and gets 409, as it does if the node that issued the deadline is gone. No wrong clock can lengthen that.
+
+The commands always send ids and deadlines. Of two `PATCH`es, holds or releases that overlap, one may get 503.

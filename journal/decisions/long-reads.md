@@ -144,3 +144,43 @@ Within each row, the database that has used least in the last few seconds goes f
 is not passed again. A report that waits for the disk lets
 another run. From a cold cache it reads 256 KiB at a time, ahead of itself, out of the same budget as checkpoints.
 It keeps pages that it reads twice; all reports together may use a 48th of the node's memory for that.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Reports
+
+One that goes straight into
+a single slow function keeps its database's writes waiting for about 0.2 s.
+
+### Long reads
+
+| Send it | It holds the write lock | Later statements of the stream see |
+|---|---|---|
+| Alone, or in a batch | Never | The latest state |
+| In `BEGIN TRANSACTION READONLY` | Never | The same snapshot |
+| In `BEGIN DEFERRED`, as ORMs do | Until it has had about 3 ms of CPU, or waited 25 ms for them | The same snapshot |
+| In `BEGIN IMMEDIATE`, or after a write, a savepoint or `PRAGMA defer_foreign_keys` | To the end of the transaction | The same state, and their own writes |
+
+A deferred transaction that has given up the lock may still write, if nothing else has changed the database and it has the same
+leader. Otherwise the write gets `NOT_APPLIED`, and the transaction is lost. On a busy database that is nearly always, so
+**use `BEGIN IMMEDIATE` to write after a long read.** A call that has both the read and the text of an `INSERT`, `UPDATE`, `DELETE` or `REPLACE` never fails in this way, but holds the lock throughout.
+
+A transaction on a snapshot stays on the node that ran its first statement, and is lost only with that node or its file.
+
+### What a report costs
+
+Short reports go before long ones, and the database that has used least goes first (`flotilla_sql_reader_cpu_seconds_total`).
+A leader that has a report already offers the next to its followers, if the call opens and closes its own stream and has no idempotency key.
+
+### When a report is
+
+A node runs [a limited number](../../docs/reference/limits.md#databases-and-calls) of long reports, and one database may have half of them. It takes no more while they run twelve times slower than they would alone. A surplus report gets this within a second:
+
+    NOT_APPLIED: the node has more long reads than it can serve soon; retry after a pause
+
+That ends its transaction, and counts in `flotilla_sql_long_reads_refused_total`. A report that lasts its first second ends early only:
+
+- at the [time limit](../../docs/reference/limits.md#time), which other reports can extend to a minute. If it has hardly had the CPU by then, its error is `NOT_APPLIED`;
+- with `NOT_APPLIED`, if the node's snapshots keep over 128 MiB of old pages, and its database's keep the most.

@@ -64,3 +64,21 @@ One path of the prefetching read a store's queue without its lock. The race dete
 - **A large node returns badly.** With 18,000 databases, 2,400 of them busy, at 60,000/s on a real disk, a kill held from 1 s on. But 30 s after its return the node had caught up with few busy databases, and p99 was 150 to 500 ms meanwhile.
   It pulled 30 MB a second while the logs grew by 38. Four times the least pace of pulls gave 37 MB, on a disturbed host. Its rounds were full: of their 73% of a core, 23 fed replayed entries to the files,
   15 chose the next window of the replay (`pass.next` visits every file for each), and 23 were a `RawNode`'s. Feeding could move to the goroutine that reads the window.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Sizing for higher rates
+
+For more, give each node four cores, 4 GB for each core, and a disk that writes twice what it logs: about 2 kB for each write of the cell, divided by its nodes. These were measured with databases of a hundredth that size, so they show only what the CPU allows:
+
+| Nodes | Databases, and busy ones | Writes a second with p99 under 150 ms |
+|---|---|---|
+| Three of four cores, [on one machine](many-cpus.md) | 2,400, all | 70,000 to 90,000 |
+| Three of eight cores, there | 2,400, all | About 100,000 |
+| [Five rented machines](../measurements/five-large-machines.md) of eight cores, 2 ms apart | 60,000, and 4,000 | 75,000, apart from its first second. They carried 147,000 with a p99 of about a second |
+
+Beyond four cores, add nodes rather than cores. A node that returns at such rates [may not catch up until the peak is over](many-cpus.md#what-stands-in-the-way), and slows the others meanwhile.
+
+A node spends spare CPU on answering sooner, so it is 75 to 85% busy over a wide range of loads, and near its limit only above 90%.

@@ -42,3 +42,16 @@ Text without the mark is read by `migrate/earlier.go`, which is why those rules 
 
 Two of fifteen public folders have a `TEMP` table that the same file drops. It is made an ordinary one, which nobody can see, since a file is one transaction. Its `IF NOT EXISTS` goes, or a real table of that name would be filled and dropped.
 Two others have a string in double quotes. That stays refused: the same text is how [a rebuild stores a column's name in every row](../bugs/misspelled-quoted-column-is-a-string.md), and the error says what to write.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Foreign keys
+
+- Even after `ON`, a `DELETE` without `WHERE` may not cascade if the file has copied that table or fills it again.
+- An `ON` counts as nothing where the file's own tool would run it inside a transaction: in drizzle-kit's and golang-migrate's files, and in those of goose, sql-migrate and dbmate unless they ask for
+  no transaction. There, delete or update the children first.
+
+A migration that was accepted before [cluster version 3](../../docs/guides/operate.md#upgrades) keeps its meaning: foreign keys are off if it has a tool's marks, says `OFF` or only rebuilds tables, and otherwise on.
+A dry run stops, and exits 3, between two such files that differ in that.

@@ -61,3 +61,26 @@ Seven of fifteen public folders were refused. These are now taken, from cluster 
 - **A file without statements.** A last file without even a comment is still refused, as it is probably unfinished and could not be edited afterwards. So is blank SQL over HTTP, unless the request says that it is meant.
 - **`BEGIN` and `COMMIT`** in any file that its tool does not wrap, and the `COMMIT ... BEGIN` by which a file steps out of its tool's transaction. Ours stands for them.
 - **A comment that speaks of undoing,** if the tool says where the undo half is, or has none, or if the rest of the file only adds things that it has not removed. To look only for a later `DROP` would have let in undo halves that update rows, or put back what the file dropped.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Other tools' files
+
+| Tool | Understood | Refused |
+|---|---|---|
+| drizzle-kit | `--> statement-breakpoint`, and the first line of a `--custom` file | A journal that lists other files than there are, or in another order than their numbers |
+| Prisma | `NAME/migration.sql` | Names that sort otherwise as text than by number |
+| goose, sql-migrate | `Up`, `Down`, `StatementBegin` and `End`, `NO TRANSACTION` | Migrations in Go; variables under `ENVSUB ON` |
+| dbmate | `migrate:up`, `migrate:down`, `transaction:false` | As for Prisma |
+| golang-migrate | `NAME.up.sql` | A `.down.sql` without its `.up.sql` |
+| Flyway | `V1_2__name.sql` | `R__name.sql`, a `U` file without its `V` file, callbacks, scripts, `${placeholders}`, and settings such as `shouldExecute` |
+| Knex | Nothing. [Run it on each database](../../docs/reference/other-clients.md#drizzle-kit-and-knex) | |
+
+These are refused in any directory:
+
+- Names in the styles of two tools, such as `V1__a.sql` beside `2_b.sql`.
+- A numbered file that is not SQL, but for Markdown, Go tests and editors' backups. SQL in a subfolder, which gets only a note under drizzle-kit, goose and dbmate.
+- A comment such as `-- Rollback`, if the statements after it could undo those before it and no tool says where the undo half is. Reword it.
+- In a file that has a tool's marks, such as `-- +goose Up`, a line inside a string that the tool would take for one.

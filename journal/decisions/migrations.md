@@ -44,3 +44,36 @@ per node.
 
 **What the test of deaths found** was not in this package: a database created just after a node's restart got only two
 replicas ([bugs.md](../bugs/earlier.md)).
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Running a job
+
+- The job runs in the cluster, and outlives the command and any node. `flotilla migrate` alone shows how far it is. In each [cell](../../docs/reference/cells.md) it takes the CPU that clients leave, and goes at up to 400 databases a second if they leave none.
+- The command changes nothing if a file was edited after some database took it, or if a new file does not sort last. Other line ends, or a byte order mark, are no edit.
+
+### Trying it on a few first
+
+Until then, the first command can add databases, up to 100 at a time.
+
+### When a database refuses
+
+- The file is wrong, and a database of its trial does not answer. That one may have taken it. Wait until it answers, or withdraw the file.
+
+### HTTP
+
+| Request | Does |
+|---|---|
+| `POST /v1/migrations` `{"name","sql","after","only"}` | Appends a migration; 202. Empty SQL needs `"blank":true`. With `only`, a list of databases, it goes to those and is paused; its status then has the counts `only` and `only_done`. Repeating it changes nothing; other SQL under that name is 409, and so is a withdrawn name. `after`, if given, must name the latest. A migration that has stalled without changing any database is dropped, with those behind it, by one that does not claim to follow it |
+| `GET /v1/migrations/{name}` | `{"name","state","done","failed","held","total","checksum"}`, over the databases that exist now. `failed` includes those stuck at an earlier one. `in_doubt` counts those of a failed trial that have yet to say whether they took it. The state is `running`, `paused`, `done`, or `withdrawn`, which has no counts |
+| `GET /v1/migrations` | `{"migrations","withdrawn","held"}`: those in force, the names of the others, and the names that are held. `"notes_pasts"` is always true |
+| `DELETE /v1/migrations/{name}` | Withdraws it. It may be repeated. It takes a [deadline](../../docs/reference/api.md#requests-that-arrive-late) |
+| `POST /v1/migrations/retire` `{"names"}` | Retires up to 1,000 names, which then count as withdrawn. 409 if one is in force |
+| `PUT /v1/databases/{name}/hold`, `DELETE` | Holds a name; releases it. `GET` gives `{"held","id"}`. With that `?id=`, either is refused (409) once the name has been held, released, created or deleted since |
+| `GET /v1/databases/{name}/migrations` | `{"applied"}`: the names in that database's own table |
+| `GET /v1/migrations/{name}/failures?after=` | `{"failures":[{"database","migration","message"}],"next"}` |
+| `POST /v1/migrations/{name}/retry`, `/resume`, `/skip/{database}` | As the flags above. With `?checksum=`, each is refused (409) if the migration has been replaced. A skip also takes the database's `id` |
+| `POST /v1/migrations/rehearse` `{"database","migrations":[{"name","sql"}]}` | A dry run on one database: `{"pending","untried","error"}`. It may have `applied`, as below. With `"check_only":true` it judges the record, and runs nothing |
+| `POST /v1/migrations/adopt` `{"database","applied":[{"name","checksum"}]}` | Records those as applied, if the database has tables and no record: `{"adopted"}`. 409 if it was said to have had fewer, and has run none since: add `"amend":true` |

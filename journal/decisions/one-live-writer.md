@@ -46,3 +46,12 @@ After a reboot of all machines, the backup is `behind` for 35 s, revocations ans
 - That a missing beat reads as missing. Some stores refuse to read what is not there, so a listing decides.
 
 **Tests.** `writer_test.go` in `test/backup`.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Clones
+
+An archive has one writer, which leaves a sign of life there every 20 s. When all nodes start after a reboot or on other machines, they first watch that for 35 s. Changes wait meanwhile, and leave no gap.
+A copy of the disks that finds a later sign than it knows is in `conflict`. One that finds none takes over the archive: that is a copy from the last 20 s of an original which is now stopped, or lacks `_root` or the bucket. An archive has no signs before `cluster upgrade`, so until then keep the bucket's credentials from clones.

@@ -82,3 +82,27 @@ and a repeated `COMMIT` then said to start over. Now the record is written befor
 
 **A failure that commits.** Under `OR FAIL` the shell asked `changes()`, which misses what triggers wrote; `total_changes()` counts what was rolled
 back. Only the leader knows. We first added a sentence to the message, and the comparison with stock SQLite rightly failed. It is a field of the error.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Asking a stream about its transaction
+
+Most libraries close the stream after `commit()`, so this is for programs that speak Hrana themselves. On a WebSocket, ask on the same stream.
+Over HTTP, ask at any node with the last baton that you got: neither a lost answer nor a `close` uses it up.
+
+**If `COMMIT` was the only statement whose answer you lack, send it again.**
+
+| The answer | The transaction |
+|---|---|
+| Success | has committed, once |
+| `NOT_APPLIED` | has changed nothing, and never will. Close the stream and start over |
+| `SQLITE_*`, such as a deferred foreign key | has not committed. Close the stream |
+| `OUTCOME_UNKNOWN`, none, or a refusal such as `UNAUTHORIZED` | is still in doubt. Pause and ask again |
+
+**If there were others, as in a call with `UPDATE` and `COMMIT`, send `ROLLBACK` instead.** That call may never have arrived, and `COMMIT` alone would then commit without the `UPDATE`.
+`ROLLBACK` succeeds only if the transaction has not committed and never will. If it has committed, every statement but `COMMIT` and `BEGIN` fails with `TRANSACTION_COMMITTED`.
+
+A successful `close` says nothing either way. A `COMMIT` or `ROLLBACK` gets `OUTCOME_UNKNOWN` if it has no baton, or follows a call in doubt that began a transaction of its own.
+So a transaction that was sent whole, in one call, needs a key.

@@ -58,3 +58,12 @@ That is a third of the rate on 400, where we wanted half. With few calls for eac
 
 We wanted to halve the CPU of an ordinary day. What keeping databases open saves, immediate rounds spend. At 300/s the profile has 18% in switching threads,
 13% in sending frames, 8% in surveying the files that have changed, and 8% in listing replicas and their statistics.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Memory
+
+- An idle replica costs 3.4 KB, or a fifth of that beyond a node's first 16,384.
+- A database that is open at its leader costs about 110 KB. Those stay open until they take a twelfth of the memory. Beyond that `flotilla_sql_evictions_total` grows, and calls cost more.

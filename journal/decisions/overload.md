@@ -44,3 +44,12 @@ The relapse in the second row is the [first cycle of checkpoints](even-checkpoin
 At b6c25071, with disks that were 1.7 times faster, 42,750/s were offered for 30 s to a cluster that had just held 19,000. It acknowledged 23,300 a second, with no election and 6 hand-overs.
 Back at the whole 19,000 it refused calls for 5 s, and p99 was then 100 to 387 ms for 12 s. **So the bar, nine tenths of the highest rate within 10 s, is not shown.** That overload also fell into the first cycle of checkpoints.
 A node that is full but refuses nothing can still be given leaders.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Limits on waiting calls
+
+- Unanswered calls to one database. 2,048. On an overloaded node, its share of 512 to 1,536 for each CPU, and at least one. A node counts as overloaded after a second of lateness, or three if it has just begun to lead many. `NOT_APPLIED`.
+- A long write's wait for the CPU. Another 30 s, and more for large ones. On a node of 3 GiB, 768 may wait, or 96 if they take much memory. `NOT_APPLIED`, but the oldest goes on.

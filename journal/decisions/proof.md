@@ -71,3 +71,21 @@ Reading the code for this turned up three more ways to lose a database, none of 
 At first, two operators who rescued one database from different survivors in the same instant both succeeded. Having each
 set the other's copy aside would exclude that, but could leave no copy in service. Instead both ask the first node, by name, that has a
 copy, and it remembers the choice for two minutes. It forgets if it restarts between the two questions.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### What a node does with a copy in doubt
+
+| When | The node |
+|---|---|
+| It starts on an empty directory | Joins under a new identity. Its old replicas stay members until new ones have caught up, and go on if the volume returns |
+| Its volume is mounted over the directory that it runs on | Exits 1 before it writes there |
+| It was restored, has a damaged log, or was named as lost | Sets all its replicas aside, with their log |
+| A replica's log entries are damaged, its history may differ, or a rescue or removal left it behind | Sets that one aside |
+| It finds a file that its log does not know | Sets it aside, and takes it back if the right log returns |
+| A file is damaged | Keeps it until a majority with sound files has gone further |
+| It finds another node's log, or is given another secret than its directory had | Exits 1, and changes nothing |
+| Its data is from a build that it does not understand | Exits 65, and changes nothing |
+| A peer sends what it does not understand | Takes that peer for down, and says so in status |

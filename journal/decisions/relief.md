@@ -28,3 +28,16 @@ On ten real nodes with disks of 256 MiB, none of a full cell's 42 databases coul
 Among 994 nodes, each of three joins in a row took more than 7% off the pressed cell (`topology.TestOneNodeRelievesAPressedCellAmongAThousand`).
 
 **Limits.** Shards never merge, so each name that was ever moved leaves two. A cell sheds ranges, not its heaviest tenants; `db move` is for those. Heat has been tried only in the simulation.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Growing and shrinking
+
+| Pressure | Replicas take this much of their space | Or the CPUs are this busy for 30 s | Effect |
+|---|---|---|---|
+| `tight` | 64% | 84% | It is given no more names, even with a new node |
+| `pressed` | 75% | 90% | The next node joins it. Otherwise it gives up a tenth of its weight each time that it has been at rest for a minute, down to a quarter of the highest |
+
+With three zones the fullest counts. A node that refuses calls counts as fully busy.

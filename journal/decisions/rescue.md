@@ -110,3 +110,22 @@ Three things were left, and [the guarantees](../../docs/reference/guarantees.md#
 Seven histories were run on five processes with twelve writers, creations and deletions, and two rescues at once. Two or three nodes were killed, paused or cut off
 and later returned, beside survivors that waited or were restored. Of about 33,700 acknowledged writes 68 were lost, all in the two histories with a restore, and within about a second of it.
 No refused write appeared, and no name was wrong.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### The routes for repairs
+
+These can lose writes, so read [failures](../../docs/reference/failures.md) first. A node that is [out of touch](../../docs/reference/security.md#a-node-that-is-out-of-touch) takes a confirmation or a rescue only from the commands, with `--secret-file`.
+
+| Request | Does |
+|---|---|
+| `POST /v1/nodes/{name}/confirm` | Says that its disk is its latest, which ends a [wait for a witness](../../docs/guides/recover.md#when-a-node-waits-for-a-witness). A copied directory needs `?accept_data_loss=true` |
+| `POST /v1/cluster/confirm` | The same for every node that waits at its start: `{"nodes":[NAME]}` |
+| `POST /v1/databases/{name}/rescue` `{"node","lost":[NAME],"lost_are_off","without_backup","without_damaged","keep_tokens"}` | Remakes the database, with a new id. The fields are optional, and mean what the flags do. If the node that is asked must first set its own replicas aside, it answers `OUTCOME_UNKNOWN` and restarts: ask again |
+| `POST /v1/rescue` `{"after","lost","lost_are_off","without_backup","without_damaged","keep_tokens"}` | The same for every database without a majority, a page at a time: `{"databases":[{"name","node","error"}],"checked","next"}`. Pass `next` as `after` until it is empty. The first page has the system databases, and is the last if they cannot be rescued |
+| `GET /v1/set-aside` | `{"copies":[{"name","node","id","reason","size","since"}],"silent":[NAME]}`; `silent` are the nodes that did not answer |
+| `DELETE /v1/set-aside/{node}/{id}` | Deletes that copy for good |
+
+A rescue or removal gets 409 without `lost_are_off` if it can foresee that lost nodes [cannot be fenced](../../docs/reference/guarantees.md#what-no-rescue-can-know). Otherwise a `"warning"` in its last answer names those that could not be.

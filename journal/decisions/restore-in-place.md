@@ -29,3 +29,22 @@ A database that is migrated as it is created gets no bookmark, since going back 
 
 With a directory in memory as the bucket, on a machine that others were using, once each. Three nodes on two CPUs restored a database that had been emptied and vacuumed, so that every block differed:
 20 MB in 0.3 s, and 200 MB in 2.5 s. Five nodes on ten CPUs undid a migration in 4,262 of 6,000 small databases (874 MB in all) in 65 s, where the run was stopped, and recovered all 6,000 in 16 s.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Choosing a moment
+
+This shows the times that can be restored, and a *bookmark*, which names the present state exactly. It first has the latest writes saved, and gives no bookmark if that takes more than seconds.
+A new or rescued database's history begins when its file is first saved.
+
+### Restoring
+
+- A restore is one write, so no failure leaves a mixture. Open transactions end, and calls wait while it is made. Beside [a large one](../../docs/reference/large-work.md#large-writes), they can get `NOT_APPLIED`.
+- The writes that it takes back stay in the history, and `--undo` returns to them. So it is refused while they cannot be saved.
+- It goes on if the leader changes. If the command is interrupted, run it again: a second restore to the same state changes nothing without `--again`.
+- **Ids go back too.** The `AUTOINCREMENT` values and rowids of the rows that are taken back will be given out again, so anything outside the database that has kept one may then point to another row.
+- `--dry-run` counts the *batches* of writes that would be taken back, saved or not. One batch may be many transactions.
+- Idempotency keys stay spent: the repeat of a call that was taken back gets `IDEMPOTENCY_EXPIRED`. So Flotilla's own tables differ from what they were.
+- `--all` or `--only a,b` restores many, as when [undoing a migration](../../docs/guides/migrate.md#undoing-a-bad-migration). With them, `--undo` alone takes back each one's last restore, however old.

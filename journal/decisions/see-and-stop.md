@@ -64,3 +64,54 @@ Its error is recorded under its key, or a client's retry would start the runaway
 | **The group's settings** | Binds each later leader at once, and goes into backups and rescues like the size limit. It needs a new format, and so the cluster's second version |
 
 A refused call gets `NOT_APPLIED`, and no code of its own. That is the one refusal for which streams, batons and the stock clients' workarounds are known to leave no gap in a transaction.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Usage
+
+| Figure | Counts |
+|---|---|
+| `size` | The bytes of the file now. For a day, the most that was seen |
+| `calls` | Requests that got a response from the database, SQL errors and replays of a key included, but no refusals. Requests that wait together on a WebSocket's stream may share one call |
+| `rows_written` | Rows that the statements of those calls inserted, changed or deleted, also through triggers and in full-text indexes, even if they failed or were rolled back later. Those of `CREATE TABLE AS` count, and a row that replaces another counts once |
+| `rows_returned` | Rows in their results |
+| `cpu_seconds` | Processor time for decoding and running calls, at leaders and followers, also for those that failed. Replication, HTTP and migrations are not in it |
+
+Days are those of UTC, and the last 90 are kept. A day without calls is not listed. Asking wakes no database. The console's look at a schema counts for nothing; its query box counts.
+
+A call counts once, through restarts, moves, drains and changes of leader. Each node counts in memory, and saves its counts every minute, when it stops, and when you ask. They can fall short:
+
+- A crash loses the last seconds of that node's counts, or up to a minute if its disk is lost. [Two failures at once](../bugs/usage-misses-calls.md) can miscount the calls in flight.
+- `"silent_nodes"` in a report names the nodes that could not be asked just now.
+- `"incomplete"` and `"incomplete_days"` mark the days on which a node crashed, stopped before it learned how its clients' writes had ended, or was emptied or removed without a drain. They appear once that node is back or removed.
+
+Usage stays with a database through a restore or a rescue. An undeleted or later database of the name starts from nothing, and `flotilla db usage --deleted` has the earlier one's.
+Usage is kept in the directory, and not in the backup. A recovery loses it, and a rescue of the directory may, so reports then call every day up to that one incomplete.
+A part of the directory that passes 2 GiB, at some 30 million days of databases, drops its oldest days early.
+
+Each result also has Hrana's `rows_written`, as above, `query_duration_ms`, which is in whole milliseconds if there are no rows, and `rows_read`. That is a lower bound:
+the rows that full scans visited, or those returned if they are more. SQLite does not count the rows that it finds by a key.
+
+### Long statements and open transactions
+
+`flotilla query list` has every open transaction, a read-only one from its first statement on, and every call that has run for 0.1 s: the oldest 1,000, each with the first 2,000 bytes of its latest statement. A transaction keeps the id of its first call.
+It never shows arguments, and shows values in the text only to an admin token. Text in double quotes counts as a value, except where only a name can stand, such as beside a dot or after `FROM`.
+
+A cancelled call fails with `SQLITE_INTERRUPT`, and all of it is undone, with its transaction. A repeat under its idempotency key gets the same error, unless its token is read-only.
+`query cancel` succeeds only once that is final. If a node or a link fails just then, it answers `OUTCOME_UNKNOWN`, and the call or its repeat may commit: list the queries again.
+If a transaction was idle, its next call gets `NOT_APPLIED`. A call whose statements have all run, and that is being replicated, is no longer listed.
+
+A statement that takes a second, or what `serve --slow-statement` says, is logged when it ends. Its values become `?`, and its comments are dropped:
+
+    level=INFO msg="slow statement" node=n2 database=acme seconds=4.2 sql="SELECT * FROM lines WHERE memo LIKE ?"
+
+A node logs at most 20 a second, and `unlogged` counts the rest.
+
+### HTTP
+
+- `GET /v1/databases/{name}/usage`. `{"name","size","calls","rows_written","rows_returned","cpu_seconds"}`. With `?from=2027-01-01&to=2027-01-31`, or either, only those days count, and `"days"` lists each with its `"day"`.
+- `GET /v1/usage?from=&to=&after=&limit=`. `{"databases","next"}` with the same for all, by name. A page has up to 10,000, or 1,000 with days. `"incomplete"` and `"missing_cells"` say whose it lacks. `?deleted=true` lists the deleted ones, by id.
+- `GET /v1/databases?sort=size`, `calls` or `cpu`. The same, the highest first, for today and yesterday unless `from` or `to` is given. Pass `next` as `after`. `"incomplete"` says that some sizes were not yet known.
+- `GET /v1/databases?node=NAME`. The same for the databases on a node, by name.

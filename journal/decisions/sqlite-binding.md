@@ -54,3 +54,18 @@ held for these cases; it is not a proof.
 **Not solved** at first. SQLite cannot be interrupted inside one function, and `instr()` on two huge strings
 is quadratic. Such a call keeps a low-priority thread, and its own database, until it returns. It is now [ended at its time limit](../bugs/tenant1-function-cannot-be-stopped.md),
 and [writers wait until then](../bugs/slow-function-holds-up-writers.md).
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### A tenant's SQL
+
+SQLite sees one file, through a VFS that maps it to the tenant's replica. An authorizer refuses:
+
+- `ATTACH`, `VACUUM INTO`, `load_extension()` and `fts3_tokenizer()`;
+- TEMP objects, which would shadow tables for other streams;
+- setting any PRAGMA that would change what other streams get, `writable_schema` among them;
+- reading the raw index of a full-text table or an R-tree, such as `NAME_data.block`, which keeps traces of deleted rows;
+- SQL that names such a table, `libsql_flotilla_keys` or `libsql_flotilla_feed`, and has a join with `USING` or `NATURAL`, also in a view or a trigger;
+- changes to objects named `libsql_flotilla*` or `_flotilla*`, also from triggers.

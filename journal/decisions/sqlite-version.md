@@ -69,3 +69,11 @@ Calls wait while their database is checked: on three nodes that d1d15c9 had fill
 the first for 1.0 s (one run), and the replicas were identical afterwards. A table whose rows would now break a `UNIQUE` index, or a repair beyond the limits of one call, is left as it was, and
 logged as an error with the remedy.
 An import repairs only files of 3.55.0 and 3.54.1, so in those it takes damage under such an index for that version's doing.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### JSON
+
+- An index on `jsonb_extract()` is taken, unless it edits the text or would hold another SQLite's `STORED` JSONB. An older one that edits the text blocks writes that would add to it until you drop it.

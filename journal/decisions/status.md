@@ -68,3 +68,24 @@ is not the share less the free space: a replica can go only to the two nodes tha
 shortage of any set of nodes, of which a cell has at most 256.
 
 A node that comes back with an empty disk pulls its old replicas without a reservation, since nothing is moved.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### Status
+
+- At risk. All take writes, but a replica is missing, behind, damaged or on a full disk; a node is down or stopping; a link is cut; a zone's loss would stop databases; a migration has failed; a database has gone on without writes that are set aside; or background work keeps failing. 3.
+- Status wakes no tenant's database. It shows a missing file within seconds of a start, but other damage only once a read has met it. `flotilla db verify NAME` reads every replica, and exits 3 if it found damage.
+- A node that is cut off judges by what it can reach, and says if its counts are estimates.
+- Warnings leave the verdict as it is. They tell of copies that were set aside, of damage that was repaired, and of a node whose replicas would not fit on the others.
+
+### Monitoring
+
+- `flotilla_status_level`. The verdict: 0 healthy, 1 at risk, 2 unavailable. Only the nodes that hold the root database export it, five at most. They leave out a healthy verdict that is over 10 s old, and any over 45 s.
+- `flotilla_status_findings{kind}`. Its reasons.
+- `flotilla_elections_total`. Elections. It should stand still while no database is created and no node fails.
+- `flotilla_handovers_total`. Leaderships that moved on purpose.
+
+A node logs to standard error, as text or with `--log-format json`, and ignores SIGHUP and SIGPIPE. It never waits for the reader: beyond 1 MiB of unread lines it drops
+them, and counts them in `flotilla_log_lines_dropped_total`. [Audit lines](../../docs/reference/security.md#the-audit-log) are kept longer.

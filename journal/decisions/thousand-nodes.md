@@ -46,3 +46,12 @@ While a migration is on trial or paused, and for a held name, a creation asks th
 
 `elastic.TestCellsSplitAndMerge` failed now and then on starved CPUs, because a lookup waited for a split for longer than a call's 3 s. The router caches routes and copes with old ones anyway. So it now takes a live
 row from the shard that is handing it over, and only "no such database", creations and deletions wait (`simulation.TestNoCallWaitsForASplit`).
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### What still grows with the cluster
+
+- Each node keeps the list of nodes and shards, at about 150 bytes for each, and hears of every change to it.
+- Listing, `status`, rescues and removals ask every cell. Usage, the backup's status and the revocation of a token ask every node.

@@ -53,3 +53,15 @@ have yet to find all their databases in the directory, and only those are asked.
 
 Nodes that were named as lost, and return together out of everyone's reach, see exactly what a majority sees after a power cut that
 the others did not survive. A rule that stopped the first would stop the second.
+
+## Details that the manual leaves out
+
+These hold for 0.2.0.
+
+### When a volume was not mounted
+
+Mounting the volume over such a *stand-in* loses the stand-in, like any other disk. So if several nodes have one, give them their volumes back one at a time, and wait for a healthy status after each.
+Otherwise a database on two of them has no majority until you unmount a volume again, or rescue it.
+
+If all founders start without their volumes, they wait. Do not run `flotilla cluster init`: it would found a second, empty cluster, which never exchanges data with the first.
+If that has happened, stop them all, mount the volumes, and start again. What the second cluster was given stays under the mount points, where you can [salvage](../../docs/guides/recover.md#salvage) it.

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,17 +15,24 @@ import (
 func TestEveryCommandOfTheManual(t *testing.T) {
 	t.Parallel()
 	s, dir := newSite(t, 3), t.TempDir()
-	manual, err := os.ReadFile("../../docs/reference/backup.md")
-	s.must(err)
 	s.must(os.Symlink(s.SecretFile, filepath.Join(dir, "secret")))
-	sections := strings.Split(string(manual), "\n## ")[1:]
+	command := regexp.MustCompile(`(?m)^    \S.*\n`)
+	withCommands := func(page string) []string {
+		text, err := os.ReadFile("../../docs/" + page)
+		s.must(err)
+		return slices.DeleteFunc(strings.Split(string(text), "\n## ")[1:], func(section string) bool {
+			// test/elastic follows the rescue, which needs no backup.
+			return !command.MatchString(section) || strings.HasPrefix(section, "When databases have lost their majority\n")
+		})
+	}
+	sections := append(withCommands("guides/recover.md"), withCommands("reference/backup.md")...)
 	var before string
 	follow := func(heading string) (output string) {
 		t.Helper()
 		if !strings.HasPrefix(sections[0], heading+"\n") {
 			t.Fatalf("the manual's next section is not %q", heading)
 		}
-		commands := regexp.MustCompile(`(?m)^    \S.*\n`).FindAllString(sections[0], -1)
+		commands := command.FindAllString(sections[0], -1)
 		cmd := exec.Command("bash", "-ec", `flotilla() { "$0" "$@"; }`+"\n"+strings.Join(commands, ""), harness.Binary(t))
 		cmd.Dir, cmd.Env = dir, append(harness.Command(t).Env,
 			"FLOTILLA_URL="+s.node().URL, "FLOTILLA_TOKEN="+s.Token, "BUCKET="+s.bucket.URL, "BEFORE="+before)
@@ -43,7 +51,7 @@ func TestEveryCommandOfTheManual(t *testing.T) {
 
 	s.must(s.node().Create("acme", nil))
 	s.exec("acme", "CREATE TABLE entries (n)", "INSERT INTO entries VALUES (1), (2)")
-	follow("Starting")
+	follow("Starting backup")
 	s.awaitSaved()
 	if out := follow("Knowing that it works"); strings.Count(out, "Backup is ok") != 3 || !strings.Contains(out, "1 drill passed") {
 		t.Errorf("it printed:\n%s", out)
@@ -66,8 +74,7 @@ func TestEveryCommandOfTheManual(t *testing.T) {
 	s.want(1, "not in the backup", "db undelete acme-before")
 	follow("Replacing an archive")
 	s.awaitSaved()
-	follow("Cost")
-	if follow("HTTP"); len(sections) > 0 {
+	if len(sections) > 0 {
 		t.Errorf("a section was not followed: %.30q", sections[0])
 	}
 }

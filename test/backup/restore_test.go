@@ -123,7 +123,7 @@ func TestUndoingAMigrationAsDocumented(t *testing.T) {
 	s.exec("acme", insert)
 	s.exec("replaced", insert, insert)
 	s.want(0, "", "migrate", s.migration("002_drafts", "DROP TABLE IF EXISTS t"))
-	manual, err := os.ReadFile("../../docs/reference/migrations.md")
+	manual, err := os.ReadFile("../../docs/guides/migrate.md")
 	s.must(err)
 	_, section, _ := strings.Cut(string(manual), "## Undoing a bad migration")
 	section, _, _ = strings.Cut(section, "\n## ")

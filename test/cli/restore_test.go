@@ -84,12 +84,13 @@ func TestRestoringAClusterAsDocumented(t *testing.T) {
 	must(t, os.Mkdir(migrations, 0o700))
 	write(t, migrations, "1_noise.sql", `INSERT INTO t SELECT randomblob(100000)`)
 	old.want(0, line("migrate", migrations))
+	pages := map[string]string{"Exports": "guides/operate.md", "Restoring a cluster": "reference/operations.md"}
 	run := func(o operator, heading string, lose int, wantOK bool, text string) {
 		t.Helper()
 		proxy := newLossyProxy(t, o.node)
 		proxy.onlyPuts.Store(o == fresh) // an import's reads come in no fixed order with them
 		proxy.loseAnswer(lose)
-		out, ok := follow(t, dir, proxy.URL, procedure(t, "reference/operations.md", heading)[0])
+		out, ok := follow(t, dir, proxy.URL, procedure(t, pages[heading], heading)[0])
 		if ok != wantOK || !strings.Contains(out, text) {
 			t.Fatalf("%s: success is %v; want %q in:\n%s", heading, ok, text, out)
 		}

@@ -127,7 +127,7 @@ func TestSalvageAsDocumented(t *testing.T) {
 	writers.Wait()
 
 	fresh := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
-	steps := procedure(t, "reference/failures.md", "Salvage")
+	steps := procedure(t, "guides/recover.md", "Salvage")
 	var script []string
 	for _, n := range old.Nodes[1:] {
 		here := strings.NewReplacer("/var/lib/flotilla", n.Dir, "n1", n.Name)

@@ -70,7 +70,7 @@ func TestAnUndoMayLoseAnyAnswer(t *testing.T) {
 			return follow(t, b.dir, proxy.URL, "export FLOTILLA_TOKEN="+c.Token+"\n"+strings.ReplaceAll(step, "002_drafts", bad))
 		}
 		b.migrate(0, bad, badMigration)
-		steps := procedure(t, "reference/migrations.md", "Undoing a bad migration")
+		steps := procedure(t, "guides/migrate.md", "Undoing a bad migration")
 		lost = false
 		for i, step := range steps {
 			proxy.loseAnswer(round)

@@ -261,9 +261,9 @@ func TestANodeThatAnotherHearsIsNotLost(t *testing.T) {
 	})
 }
 
-// documented returns the first block of commands under a heading of docs/reference/failures.md.
+// documented returns the first block of commands under a heading of docs/guides/recover.md.
 func documented(t *testing.T, heading string) (lines []string) {
-	text, err := os.ReadFile("../../docs/reference/failures.md")
+	text, err := os.ReadFile("../../docs/guides/recover.md")
 	_, section, _ := strings.Cut(string(text), "\n## "+heading+"\n")
 	_, block, _ := strings.Cut(section, "\n\n    ")
 	block, _, _ = strings.Cut(block, "\n\n")

@@ -8,7 +8,7 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
-// TestRescue follows docs/reference/failures.md. The survivor is level when the other two disks are lost,
+// TestRescue follows docs/guides/recover.md. The survivor is level when the other two disks are lost,
 // so the histories must be as spotless as in any other test.
 func TestRescue(t *testing.T) {
 	tr := start(t, harness.Options{Nodes: 3})

@@ -318,7 +318,7 @@ func (c *cluster) awaitPage(path string, nodes ...*node) {
 	}
 }
 
-// settle waits for what docs/reference/operations.md tells an operator to wait for, and no longer.
+// settle waits for what docs/guides/operate.md tells an operator to wait for, and no longer.
 func (c *cluster) settle() {
 	c.awaitPage("/readyz", c.nodes()...)
 	c.await("flotilla status to exit 0", func() bool {

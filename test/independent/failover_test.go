@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// These faults aim at what docs/reference/failures.md says needs no operator: calls that go around a cut
+// These faults aim at what docs/guides/recover.md says needs no operator: calls that go around a cut
 // link, databases that leave a slow disk, and nodes that catch up while the load goes on.
 
 // rolling restarts each node in turn, as an upgrade does, and notes that nothing else failed.

@@ -177,7 +177,7 @@ func TestRenewedCertificate(t *testing.T) {
 	c.awaitPage("/readyz", c.nodes()...)
 }
 
-// TestDirectoryRescued loses three disks of five, and follows docs/reference/failures.md from there.
+// TestDirectoryRescued loses three disks of five, and follows docs/guides/recover.md from there.
 func TestDirectoryRescued(t *testing.T) {
 	const db = "acme"
 	cl := quietCluster(t, db)

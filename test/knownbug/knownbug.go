@@ -12,7 +12,7 @@ func Expect(t testing.TB, bug string, broken error) {
 	t.Helper()
 	if broken == nil {
 		t.Errorf("the open bug %s did not show. If it is fixed, make this an ordinary test, and "+
-			"update journal/bugs/%[1]s.md and the README's known issues", bug)
+			"update journal/bugs/%[1]s.md and the known issues", bug)
 		return
 	}
 	t.Logf("expected failure, see journal/bugs/%s.md: %v", bug, broken)

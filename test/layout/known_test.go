@@ -18,7 +18,7 @@ const repository = "../.."
 
 func TestEveryOpenBugIsListedAndTested(t *testing.T) {
 	places := map[string]map[string]bool{
-		"the README's known issues":           listedBugs(t),
+		"the known issues":                    listedBugs(t),
 		"the journal, with the status open":   openBugs(t),
 		"the tests that call knownbug.Expect": expectedBugs(t),
 	}
@@ -42,17 +42,19 @@ func readFile(t *testing.T, path string) string {
 	return string(text)
 }
 
-// listedBugs goes by the first link of each bullet to a bug's file.
+// listedBugs goes by the first link of each bullet to a bug's file. The README has the gravest bugs,
+// and docs/known-issues.md the others.
 func listedBugs(t *testing.T) map[string]bool {
 	_, section, found := strings.Cut(readFile(t, repository+"/README.md"), "\n## Known issues\n")
 	if !found {
 		t.Fatal("the README has no section of known issues")
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
-	section, _, _ = strings.Cut(section, "\n### Without a test\n")
-	link := regexp.MustCompile(`\(journal/bugs/([\w-]+)\.md\)`)
+	others, _, _ := strings.Cut(readFile(t, repository+"/docs/known-issues.md"), "\n## Without a test\n")
+	bullets := append(strings.Split(section, "\n- ")[1:], strings.Split(others, "\n- ")[1:]...)
+	link := regexp.MustCompile(`\((?:\.\./)?journal/bugs/([\w-]+)\.md\)`)
 	bugs := map[string]bool{}
-	for _, bullet := range strings.Split(section, "\n- ")[1:] {
+	for _, bullet := range bullets {
 		switch match := link.FindStringSubmatch(bullet); {
 		case match == nil:
 			t.Errorf("a known issue has no link to its file in the journal: %.80s", bullet)

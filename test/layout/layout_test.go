@@ -1,5 +1,5 @@
 // Package layout checks the shape of the source tree: which package may import which, where cgo
-// may appear, and that every package is described.
+// may appear, that every package is described, and that the manual lists the open bugs and has no dead link.
 package layout
 
 import (
