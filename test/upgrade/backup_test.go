@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
@@ -69,7 +70,14 @@ func (f facts) checkRecovery(t *testing.T, lost *harness.Cluster) {
 
 	same(t, "the recovered migrations", migrations(t, n), f.Migrations)
 	for _, k := range f.Keys {
-		same(t, "the recovered answer to "+k.Key+" in "+k.Database, k.send(t, n), k.Answer)
+		if !f.KeysHaveTokens {
+			same(t, "the recovered answer to "+k.Key+" in "+k.Database, k.send(t, n), k.Answer)
+			continue
+		}
+		client := n.Client // whose token is the new cluster's
+		client.Key = k.Key
+		_, err := client.Exec(k.Database, k.SQL)
+		same(t, "the recovered refusal of "+k.Key+" in "+k.Database, harness.Code(err), hrana.CodeKeyExpired)
 	}
 	for name, want := range f.Databases {
 		got := inspect(t, n, name)

@@ -49,6 +49,8 @@ type facts struct {
 
 	// Exported says that exportDir has what `db export --all` wrote. The first to have it is 8c37632c.
 	Exported bool
+	// KeysHaveTokens says that the rows of Keys go only to Admin, as they do from 0.2.0 on.
+	KeysHaveTokens bool
 }
 
 // scopedToken has the statuses of its errors at /metrics and /v1/databases.

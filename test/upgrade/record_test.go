@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
@@ -51,6 +52,10 @@ func TestRecord(t *testing.T) {
 	c.WaitReady()
 	r := &recorder{t: t, c: c, n: c.Nodes[0], names: []string{"acme", "globex", "initech", "rescued"}}
 	r.facts = facts{Admin: c.NewToken("--admin", "--ttl", forever), Held: "initech", Deleted: []string{"gone"}}
+	r.KeysHaveTokens = !first && clusterVersion(t, r.n) >= format.Fourth
+	for _, n := range c.Nodes {
+		n.Token = r.Admin
+	}
 
 	for _, name := range slices.Concat(r.names, r.Deleted) {
 		must(t, r.n.Create(name, nil))
