@@ -56,6 +56,7 @@ saw an orderly close, and let the stuck transaction go on. `native-connections.t
 **How often a sound `get()` of a few rows is refused.** On crowded CPUs, 44 of 3,107 moved to a new connection, and in 8 of those the client had closed the old one by itself. That is forgiven only to a host that the node has seen leave rows unread
 within the last minute. So "no sound transaction is refused" in `transactions.test.js` asked for more than is promised, of new nodes: a copy of it failed 2 of 28 runs, and 2 of 29 with the fix above.
 It now first leaves rows unread at each node, with which the copy failed none of 25, and forgave 6 such closes.
+A test before it runs the same transactions on new nodes, where each must commit or be refused whole.
 
 ### Without `?transactions=yes`
 

@@ -132,23 +132,45 @@ for (const route of /** @type {Route[]} */ (["direct", "balancer"])) {
   });
 }
 
+const many = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT i FROM n";
+
+/** Inserts i in a transaction that leaves rows unread. @param {InstanceType<typeof Database>} db @param {number} i */
+function insertAndSkim(db, i) {
+  db.transaction(() => {
+    db.prepare("INSERT INTO t VALUES (?)").run([i]);
+    db.prepare(many).get([i % 10 ? 1 + i : 20 * i + 1]);
+    db.exec("SAVEPOINT s; DELETE FROM t; ROLLBACK TO s");
+  })();
+}
+
+// After a get() of a few rows the client's pool may close the connection. A node can tell that from a lost call only
+// once it has seen this host leave rows unread. Here it has not, but for the first node on the second route.
+for (const route of /** @type {Route[]} */ (["direct", "balancer"])) {
+  test(`native, ${route}: a new host's sound transaction commits, or is refused whole`, async () => {
+    const { url, authToken, rows } = await setUp(route);
+    const db = new Database(`${url}?transactions=yes`, { authToken });
+    const committed = [];
+    for (let i = 0; i < 100; i++) {
+      try {
+        insertAndSkim(db, i);
+        committed.push(i);
+      } catch (error) {
+        assert.match(String(error), /NOT_APPLIED/);
+      }
+    }
+    assert.deepEqual(await rows(), committed);
+    assert.ok(committed.length >= 90, `only ${committed.length} have committed`);
+  });
+}
+
 for (const route of /** @type {Route[]} */ ([...open, "hiding proxy"])) {
   test(`native, ${route}: no sound transaction is refused`, async () => {
     const { name, url, authToken, rows } = await setUp(route);
-    const db = new Database(`${url}?transactions=yes`, { authToken });
-    const many = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT i FROM n";
-    // After a get() of a few rows the client's pool may close the connection. A node can tell that from a
-    // lost call only if it has seen this host leave rows unread.
     for (const node of String(process.env.NODES).split(",")) {
-      new Database(`http://${node}/db/${name}/`, { authToken }).prepare(many).get([20000]);
+      new Database(`http://${node}/db/${name}/`, { authToken }).prepare(many).get([20000]); // so each knows this host
     }
-    for (let i = 0; i < 100; i++) {
-      db.transaction(() => {
-        db.prepare("INSERT INTO t VALUES (?)").run([i]);
-        db.prepare(many).get([i % 10 ? 1 + i : 20 * i + 1]); // which leaves rows unread
-        db.exec("SAVEPOINT s; DELETE FROM t; ROLLBACK TO s");
-      })();
-    }
+    const db = new Database(`${url}?transactions=yes`, { authToken });
+    for (let i = 0; i < 100; i++) insertAndSkim(db, i);
     assert.equal((await rows()).length, 100);
   });
 }
