@@ -66,6 +66,7 @@ type Client struct {
 
 // New returns a client of the nodes at addresses, which are separated by commas.
 func New(addresses string, o Options) (*Client, error) {
+	o.Token = strings.TrimSpace(o.Token) // a file saved on Windows leaves a carriage return
 	var bases []string
 	for address := range strings.SplitSeq(addresses, ",") {
 		base, err := baseOf(strings.TrimSpace(address), o.Token != "")

@@ -171,3 +171,20 @@ func TestAnUnreadableFileIsNotTheNodesFault(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestATokenMayEndWithACarriageReturn(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if got := r.Header.Get("Authorization"); got != "Bearer abc" {
+			t.Errorf("got %q", got)
+		}
+		answer(w, http.StatusOK, "")
+	}))
+	defer node.Close()
+	c, err := New(node.URL, Options{Token: "abc\r"})
+	if err == nil {
+		err = c.Delete(t.Context(), cluster.Ref{Name: "a"})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
