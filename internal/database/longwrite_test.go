@@ -46,15 +46,23 @@ func TestOfManyLongWritesTheOldestHasItsTimeAndIsCalledTooLong(t *testing.T) {
 	h := newFake(t, Options{MaxCallTime: 500 * time.Millisecond, longWrites: 1, writePatience: 100 * time.Millisecond})
 	var replies []<-chan Reply
 	for group := range uint64(8) {
-		replies = append(replies, h.clientOf(1+group).send(endlessTable))
+		replies = append(replies, h.clientOf(1+group).send("CREATE TABLE first(a)", endlessTable))
 	}
-	tooLong := 0
+	var answers []string
 	for _, reply := range replies {
-		if got := h.client().read(reply); got == "SQLITE_INTERRUPT" {
-			tooLong++
+		answers = append(answers, h.client().read(reply))
+	}
+	h.limitCalls(time.Hour)
+	// On a machine that stalls, the time can be up in the first statement.
+	tables := map[string]string{"ok SQLITE_INTERRUPT": "1", "SQLITE_INTERRUPT SQLITE_INTERRUPT": "0", "not_applied": "0"}
+	tooLong := 0
+	for i, got := range answers {
+		if tables[got] == "" {
+			t.Fatalf("got %s", got)
 		} else if got != "not_applied" {
-			t.Errorf("got %s", got)
+			tooLong++
 		}
+		h.clientOf(uint64(1+i)).expect(tables[got], "SELECT count(*) FROM sqlite_schema")
 	}
 	if tooLong == 0 {
 		t.Error("all were refused")
