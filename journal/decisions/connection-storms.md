@@ -86,3 +86,27 @@ These hold for 0.2.0.
 ### Connections to a node
 
 - Connections to a node. Half its limit of open files, 4,096 for each GiB of its memory, or 32,768, whichever is least. They wait to be accepted. Idle HTTP connections, and those without a good token, are closed. So are those of a database that has over a sixteenth, after their next answer or a second's wait for their client.
+
+## Whether the pace slows a step up
+
+One build seemed to acknowledge [a fifth to two fifths less](../measurements/where-the-time-goes.md#what-stands-in-the-way-now) than an earlier one for 5 s after a step up, and the pace of handshakes was suspected. **It is not to blame, and stays.**
+
+Three builds ran side by side on a quiet 32-core machine (AMD EPYC), on ten CPUs each, and changed places in each of six rounds: the server as it is, one that charges handshakes nothing, and one with [the earlier share](overload.md#the-share-of-a-swamped-node) for a swamped node.
+All were secure and in memory, and passed their audits. † marks the rounds in which the host kept the machine's CPUs waiting for over a minute in all.
+
+    flotilla bench month-end --secure --dir /dev/shm --scale 0.15 --databases 600 --phases steady@15000/8s,steady@46000/10s
+    flotilla bench month-end --secure --dir /dev/shm --scale 0.15 --databases 300 --busy 240 --nodes 3 --rate 9000 --phases steady@9000/5s,steady@46000/10s
+
+| Thousands acknowledged a second | The first 5 s, by round | Mean | The next 5 s | Mean |
+|---|---|---|---|---|
+| Five nodes, as they are | 30.4†, 31.6†, 37.7, 40.0, 39.2, 43.2 | 37.0 | 30.1†, 29.9†, 39.6, 39.1, 39.9, 43.9 | 37.1 |
+| Unpaced | 31.9†, 30.2†, 43.8, 38.6, 40.7, 39.8 | 37.5 | 28.2†, 30.5†, 39.3, 42.1, 42.5, 40.8 | 37.2 |
+| The earlier share | 28.6†, 32.1†, 42.7, 40.6, 41.2, 43.8 | 38.2 | 30.7†, 31.5†, 39.9, 44.6, 40.3, 42.3 | 38.2 |
+| Three nodes, as they are | 18.2†, 27.6†, 25.0, 32.6, 30.8, 31.5 | 27.6 | 12.9†, 21.9†, 16.6, 25.0, 28.3, 31.9 | 22.8 |
+| Unpaced | 11.4†, 26.1†, 24.7, 29.1, 27.5, 26.4 | 24.2 | 18.7†, 33.3†, 16.7, 30.5, 27.7, 30.6 | 26.3 |
+| The earlier share | 16.8†, 31.6†, 25.9, 31.8, 28.3, 32.5 | 27.8 | 19.2†, 33.5†, 20.2, 32.2, 29.5, 32.9 | 27.9 |
+
+Five nodes differ by 3% between builds, and by two fifths between rounds, which is as much as the gap that raised the doubt. So we put that down to the machine. The earlier build itself was not run again.
+
+Three nodes are offered far more than they can do. There the pace gains 14% in the first 5 s, and is ahead in every round, but gives that back in the next five, probably because it only puts the handshakes off.
+The earlier share's lead in those seconds [did not last](overload.md#the-share-of-a-swamped-node) in longer runs.

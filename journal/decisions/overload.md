@@ -24,12 +24,36 @@ It was switched every 6 s under a load of 48,000/s, in memory. The cluster ackno
 A database has only a few calls under way from one node, and such small limits leave its leader short of them. So the rule now holds only from 32 calls up.
 
 That remainder was switched in the same way while one firm offered 24,000/s beside the others' 12,000. Their p99 in single seconds was 68 to 264 ms with it and 79 to 397 without, while 79 leaders moved.
-One such run shows no gain. If three do not either, `route/crowding.go` should go.
+One such run shows no gain.
+
+So builds with and without it ran side by side, two of each, on a quiet 32-core machine (AMD EPYC), and changed places in each of six rounds. All passed their audits. In the first two rounds the host kept the CPUs waiting.
+
+    flotilla bench month-end --secure --dir /dev/shm --scale 0.1 --databases 300 --busy 240 --nodes 3 --rate 12000 --warm-up 8s --phases flood/20s
+
+| The other firms, in each round's two runs | With the rule | Without |
+|---|---|---|
+| p99 of the flood's median second, ms | 189, 182; 121, 126; 157, 132; 153, 190; 195, 169; 147, 183 | 195, 274; 134, 130; 126, 122; 261, 424; 220, 317; 257, 187 |
+| Its mean | 162 | 221 |
+| Calls refused or dropped, both runs together | 2,331; 0; 466; 1,112; 5,136; 875 | 5,250; 0; 0; 8,590; 4,766; 2,170 |
+| The flooding firm's postings, in all runs | 1.81 million | 1.80 million |
+
+**`route/crowding.go` stays.** The others' p99 was lower with it in five rounds of six, and half as many of their calls failed, at no cost to the flooding firm. The gain is in the four rounds with the worst latencies.
+It does not protect them fully: over the whole phase their p99 passed 150 ms in all 24 runs.
 
 ## The share of a swamped node
 
 It shared 512 calls among its databases, which is six for each of eighty. A call in such turns cost about 85 µs, against 67 in full ones, just as refusals began to cost too. Each may now have a full turn of 16,
-within three times that total (98a80523). That was not timed by itself.
+within three times that total (98a80523).
+
+In [runs of 10 s](connection-storms.md#whether-the-pace-slows-a-step-up) the earlier share seemed the better, so both ran for 25 s at 42,000/s, side by side as above, with `--scale 0.15`. All passed their audits, with no election.
+
+| Thousands acknowledged a second, in each round's two runs | | Mean |
+|---|---|---|
+| Full turns | 11.8, 10.5; 19.6, 22.6; 19.8, 23.6; 27.2, 24.7; 25.9, 29.4; 25.3, 28.4 | 22.4 |
+| The earlier share | 10.6, 9.8; 19.7, 18.5; 21.4, 20.7; 25.3, 26.7; 28.1, 27.2; 25.1, 22.0 | 21.3 |
+
+The host disturbed the first round. Full turns gain 5% at most, which is within the noise, and are never clearly behind, so they stay.
+Back at 15,000/s, no second of any run had 1% of its calls fail, and the worst had a p99 of 264 ms.
 
 ## Afterwards
 

@@ -159,4 +159,4 @@ So was the release's one run, at 99% of the load and 95% busy. Both ratios rest 
 
 - **The turn did not get cheaper.** [A second search](leaders-turn.md) found nothing above a few percent, and the floor is still half of what it takes.
 - **So 30,000/s leaves a tenth of the CPU**, and any lump of background work or stolen time shows in p99.
-- **One doubt is open.** In memory at 46,000/s, 1af03927 acknowledged 29,000 to 38,000 a second in the first 5 s after the step up, in three runs, where one of dde3e70a had 47,000. That machine was noisy. We suspect the pace of TLS handshakes (0d7d2090), and have not traced it.
+- **One doubt was open.** In memory at 46,000/s, 1af03927 acknowledged 29,000 to 38,000 a second in the first 5 s after the step up, in three runs, where one of dde3e70a had 47,000. That machine was noisy. We suspected the pace of TLS handshakes (0d7d2090), [wrongly](../decisions/connection-storms.md#whether-the-pace-slows-a-step-up).
