@@ -30,3 +30,5 @@ Links were tunnels with a round trip of 2 ms. All four generators' audits passed
 
 Every phase above began cold, and the sample of the CPUs missed the top steps. With a load that runs on from a warm-up, which rate holds, does 150,000 hold for five minutes, and does a kill?
 Is it the node, the tunnel's thread or the host that ends first? That takes five servers of eight cores again, and eight generators of four, so that no generator's own tunnel is the limit.
+
+Then one control, on the same servers: with a generator on each, so that only the links pass through the tunnel, do they carry more?
