@@ -6,7 +6,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [comparisons-of-0.2.md](comparisons-of-0.2.md): 0.2 against PostgreSQL and against 0.1, in alternating runs.
 - [rented-machines-again.md](rented-machines-again.md): the cheaper write and the shorter silence, on five rented machines.
 - [rented-machines-third.md](rented-machines-third.md): the same after the work on starts and overload, on crowded hosts.
-- [five-large-machines.md](five-large-machines.md): 60,000 firms on five machines of eight cores.
+- [five-large-machines.md](five-large-machines.md): 60,000 firms on five machines of eight cores, what ends first there, and why a hundred did not follow.
 - [faults-again.md](faults-again.md): an early kill, a second one, full cores, the wide shape, a power loss and refills, with a plot for each.
 - [cheaper-write-checked.md](cheaper-write-checked.md): attempts to break series, shared transactions, steady replicas and kept pages, and whether changed tests are as strict as before.
 - [pasts-checked.md](pasts-checked.md): attempts to break migrations, imports and the start of an old cluster.

@@ -10,6 +10,7 @@ which alone took 70% of a core last time.
 ## The answer
 
 **Both rates miss. A creation just meets its bar at the median.** The run also found [a crash](#what-went-wrong).
+It has not been repeated since [cold routes](../decisions/cold-routes.md) became cheaper, because [five large machines](five-large-machines.md#what-stands-in-the-way) missed first.
 
 | | Few nodes | A hundred | Ratio | Bar |
 |---|---|---|---|---|
