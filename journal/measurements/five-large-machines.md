@@ -81,7 +81,7 @@ In run C a node was killed 35 s into the step, and started again 30 s later. Two
 | Level after its return | 45 s, having copied 460 MiB |
 | Leaders even | Not within 106 s: one node was 37% off |
 
-Some 45 s after its return, as it was given its first leaders, that node refused about 2,000 calls within a few seconds. No server was losing more than two cores then.
+Some 45 s after its return, while it was being given leaders, that node refused about 2,000 calls within a few seconds. No server was losing more than two cores then.
 
 ## What stands in the way
 
