@@ -141,6 +141,41 @@ So a crowded machine by itself failed little. Three of the faults were the produ
 One is not proved. `backup.TestFullDisksTakeWritesIfTheBucketHangsAndTheLeaderDies` once had its writes refused for 59.9 s, and about a hundred repeats took 3 to 15 s.
 A replica without a leader has ten seconds to list the archive, but waited on a mutex that a hung listing could hold for a minute. `Packs.View` now keeps its caller's deadline. That is a fix by reading.
 
+## Two queues for the process tests
+
+A whole run on another machine then failed in `test/bench`. One local cluster had lost power, and a second chose the same ports while they were free. The first could not restart, and its load went into the second's databases.
+Two random choices among 20,000 ports had met, so no number of repeats would have found it. A node's ports are now claimed for as long as its cluster runs (`local/ports.go`).
+
+We then repeated the process tests on half the CPUs, at a load of 100 to 150, while the host took up to a third of the CPU away. Three passes of four had no failure. The first had two:
+
+| Failure | Cause |
+|---|---|
+| A native client's write was taken after its `COMMIT` was lost | [A race in the product](../bugs/native-client-stays-in-its-transaction.md). Tracing it showed a second test that asked more than is promised, and failed 2 of 28 runs |
+| A node exited 75 after SIGTERM | All nodes took 5 s over each call just then, and a stop waits 3 s for its peers, as the manual says. Neither the product nor the test changed |
+
+So starvation still fails a test, and the schedule should avoid it.
+
+| Option | Busy processes at once, on 32 cores | Outcome |
+|---|---|---|
+| One queue of 12 | Up to 12, at a load near 100 | The process tests take 8 minutes |
+| One queue of 8 | Up to 8 | About 10 minutes, by the sum of their times. Not run |
+| **Two queues of 4: those that keep CPUs busy, and those that mostly wait** | 4, each on its own set of CPUs | About 11 minutes. It gives up the bar of 12 for the whole run |
+
+A last search took both kinds of test.
+
+| Method | Found |
+|---|---|
+| Repeat 2,006 tests outside `test/` singly, 61 times at the median and the longest once | Nothing |
+| Stop the process for 0.02 to 1.2 s after each 0.08 s or so, in 957 of them | Two tests of `database`, whose short limits also bound their setup. They run on a fake clock now, and the test of many long writes is split so that no stop fails it |
+| Time the steps of `TestStoredSQLIsOnTheClock` under `-race` on crowded CPUs | It used 18 of its 30 s. It now bounds processor time |
+| Break where the runtime fires a bubble's timer that is due at once, in all 24 packages with bubbles | 275 in `bench` and 15 in `backup/saver`, each from one `sleep`. Neither sets such a timer now |
+| Read for shared ports, names, paths and dates, but not in `faults`, `backup`, `elastic` or `independent` | Tests of `transport` and `host` used a port after closing it. A test of the store gave a refusal only 300 ms |
+| In ten packages under `test/`: stops of nodes, and syncs of 200 ms. Old fixtures with clocks up to 30 hours ahead. Expected failures, 6 to 641 times each | Nothing |
+| 20,000 new seeds of the simulator, and 300 twice | No failure, and no difference |
+
+These risks remain, and are known only by reading. `TestTheTimeLimit`, `TestAStatementThatHasCommittedCanStillBeStopped` and two tests of `client` fail if their process stands still for 300 to 500 ms within one short call.
+The half-open routes of `native-connections.test.js` must reset a connection within 100 ms. And `mount -o loop` can take a modelled disk's device in the moment before it is set up.
+
 ## Left as it was
 
 - `scripts/slow-tests.txt`. `testing.Short` would put the same list into 66 tests, and would not be shorter.
