@@ -14,6 +14,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [clients-checked.md](clients-checked.md): attempts to break the TypeScript and Python clients, the service token and the stateless routes.
 - [feed-checked.md](feed-checked.md): attempts to break the change feed and its consumers.
 - [go-client-checked.md](go-client-checked.md): attempts to break the Go client and the keys, and the writes that went to another cluster.
+- [last-record-of-0.2.md](last-record-of-0.2.md): what clients sent and got after the last fix of 0.2, with rescues, recoveries and a failing bucket.
 - [promises-of-0.2.md](promises-of-0.2.md): every promise, and what the record of all three clients, shared transactions and the feed says of it.
 - [record-before-0.2.md](record-before-0.2.md): what clients, the Go client among them, sent and got through faults and upgrades.
 - [record-after-the-fixes.md](record-after-the-fixes.md): what clients sent and got through faults, after the last fix.

@@ -2,10 +2,11 @@
 
 All that the requirements and the manual promise at dde3e70a, and what [the clients' record](../../test/independent/record/README.md) says of each.
 The checker, a model, wrote none of Flotilla's code, and the verdicts are model-labelled. The judge reads only what clients sent and got, and catches each of 31 planted lies.
+[The last record](last-record-of-0.2.md) has later verdicts, also on rescues, recoveries and a failing bucket.
 
 ## The promises
 
-[promises.md](promises.md) has B1 to B21 and D1 to D109 in full. **Held** means that the record tested it and found nothing. **Silent** means that the record cannot speak to it, whatever other tests do.
+[promises.md](promises.md) has B1 to B21 and D1 to D109 in full, and the other ids are defined here. **Held** means that the record tested it and found nothing. **Silent** means that the record cannot speak to it, whatever other tests do.
 
 | Ids | Promise | Verdict |
 |---|---|---|
@@ -48,16 +49,28 @@ The checker, a model, wrote none of Flotilla's code, and the verdicts are model-
 | D90–D97, D162–D164, D166–D168 | Trials, holds and undoing of migrations; the corners of SQL; staged writes and large cursors | Silent |
 | D100, D104–D106, D108, D109, D169, D171–D173 | The sandbox, TLS, other scopes, a change of secret, the audit log, deleted rows | Silent |
 | D141, D142, D150–D155, F8 | A failing bucket, clones, recoveries, encryption, expiry and erasure; `db revert`, and the feed through a restore or rescue | Silent |
+| D1, D39 | A write outlasts any one disk, and emptying one is safe | Held |
+| D7, D8, D40, D41, D43, D111 | `--stop-timeout`; a returning node learns what it missed; volumes that are mounted late, twins and second foundings; a stalled reader of the log | Silent |
+| D18, D19, D25, D30, D35, D116, D157, D158 | What holds the write lock; what outlasts a failover; a key with another body, or of a read-only token; a closed socket; the answers to a cancelled call, and the list of queries | Silent |
+| D56–D59, D80, D130 | A full follower, the reserve, the log's limit, a stuck group, the sizes of cells, and a copy that writes outrun | Silent |
+| D132, D134, D135 | Upgrades from builds before the last release, and to another SQLite | Silent |
+| E1–E4 | `cluster stop` leaves whole files; `--trust-disks` and `--strict-start` change only who waits; a key's rows go only to its token; an unknown option is refused | Silent |
+| E5–E7 | libSQL's stateless APIs; credentials from roles and programs; an archive has one writer | Silent |
 | B1, B21, B22 | One Raft group for each database, in Go, and no waiting for what can be recomputed | Silent |
 
-The manual itself takes back parts of B18, B19, D27, D42, D54, D58, D95, D136 and D151, in [the known issues](../../README.md#known-issues).
+The manual itself takes back parts of B18, B19, D27, D42, D54, D58, D95, D136 and D151, in the known issues of [the README](../../README.md#known-issues) and [the manual](../../docs/known-issues.md).
 
 ## What the judge allows
 
-- **`node confirm`** is run only after a disk was emptied, and only if two other nodes, or one among three, started within 15 s of that or were down. Any other wait fails the run. It excuses no wrong answer.
-- **All databases must write through one fault** only if every node had said that it was ready.
+- **`node confirm`** is run only after a disk was emptied or one node has failed, and only if two other nodes, or one among three, started within 15 s of that or were down. Any other wait fails the run. It excuses no wrong answer.
+- **After a rescue,** a baton may be refused, and a feed may have the event `rescued`, or `replaced` if it has had no row. No row may be missing. The last record's checker added this, and nobody else has checked it.
 - **`DATABASE_SUSPENDED`** must overlap a suspension of that database, or follow a request for one that got no answer.
 - **The mirror and the feed** may show the first of two statements that one call sent outside a transaction. Those are two commits.
+
+Two allowances of the runs below were later found too wide, and are gone:
+
+- **One fault was judged only if every node was ready.** `/readyz` also fails on crowded CPUs and beside one restart, where no wait is allowed. And after a disk's loss, only further losses were judged.
+- **`BAD_REQUEST` on a timeout** hid no wrong outcome, but was excused for every client and in every run, upgrade or not.
 
 ## The runs
 
@@ -77,7 +90,7 @@ In no run was a write lost, doubled or applied in part, a refused one applied, o
 | 1 | **On a full disk, the first write whose entry needed a new page dropped its database's whole feed,** with commits that no reader had got | Mended by b37f3a3f, and the profile passes. A write that deletes can still cost the oldest entries |
 | 1 | **A data race:** the rounds' prefetch read a store's queue beside its checkpoint | Mended by 1678ba9d |
 | 2 | Before `cluster upgrade`, a Go call that runs out of time just after its first attempt has that attempt's code, `BAD_REQUEST`. Its outcome is true | [Mended](../bugs/go-call-out-of-time-is-called-bad.md) |
-| 1 | No write until a node returned that had been killed 0.2 s after all five started | That fits the documented wait; the logs were not read. See above |
+| 1 | No write until a node returned that had been killed 0.2 s after all five started | That fits the documented wait. Its logs were not read, but [a later run](last-record-of-0.2.md#the-runs-before-it) met that wait in the same way |
 | 1 | A SIGUSR1 before the node's first line was ignored | [A known issue](../bugs/early-sigterm-kills-a-node.md); the recorder now waits for that line |
 
 ## Read and attacked

@@ -72,4 +72,4 @@ All 199 scripts of earlier bugs ran once, at 80750a97 or 7c2cc8bb, and 188 are g
 
 ## Not covered
 
-Rescues, `backup recover`, a failing bucket, wrong clocks, cells, proxies and stock clients were met only by the reproductions. No run was at full size.
+Rescues, `backup recover`, a failing bucket, wrong clocks, cells, proxies and stock clients were met only by the reproductions. No run was at full size. [The last record](last-record-of-0.2.md) has the first three.
