@@ -77,7 +77,7 @@ For more, give each node four cores, 4 GB for each core, and a disk that writes 
 |---|---|---|
 | Three of four cores, [on one machine](many-cpus.md) | 2,400, all | 70,000 to 90,000 |
 | Three of eight cores, there | 2,400, all | About 100,000 |
-| [Five rented machines](../measurements/five-large-machines.md) of eight cores, 2 ms apart | 60,000, and 4,000 | 75,000, apart from its first second. They carried 147,000 with a p99 of about a second |
+| [Five rented machines](../measurements/five-large-machines.md) of eight cores, 2 ms apart | 60,000, and 4,000 | 75,000, apart from its first second. They carried 147,000 with a p99 of about a second. A second cluster, on busier hosts, held only 25,000 |
 
 Beyond four cores, add nodes rather than cores. A node that returns at such rates [may not catch up until the peak is over](many-cpus.md#what-stands-in-the-way), and slows the others meanwhile.
 
