@@ -3,6 +3,7 @@
 Runs and checks, each with its commit and method. [docs/performance.md](../../docs/performance.md) has the figures that hold now.
 
 - [where-the-time-goes.md](where-the-time-goes.md): month end at full size beside its limit, by phase, node and kind of work.
+- [long-runs-of-0.2.md](long-runs-of-0.2.md): ten minutes at 30,000 a second and twenty at 15,000, with backup, beside the time that the host took.
 - [comparisons-of-0.2.md](comparisons-of-0.2.md): 0.2 against PostgreSQL and against 0.1, in alternating runs.
 - [rented-machines-again.md](rented-machines-again.md): the cheaper write and the shorter silence, on five rented machines.
 - [rented-machines-third.md](rented-machines-third.md): the same after the work on starts and overload, on crowded hosts.
