@@ -72,6 +72,12 @@ Neither is mended, and the judge excuses neither.
 **It cannot speak to** speed, memory or full size; wrong clocks; TLS, the sandbox and stock clients; clones, or a bucket that loses or damages objects; credentials from a role;
 a rescue that must give up writes; a mistaken confirmation; or anything rarer than about one in 280 faults.
 
+A second model then read the judge, and found it too lenient in three places, which are not mended. None of them touches its checks of rows and reads.
+
+- **Any `reset` in a feed excuses a gap of any length**, whatever its cause. So the verdict on F1–F6 cannot rule out entries that were skipped behind a needless reset.
+- A feed's `rescued` and `replaced` events pass too readily in a run with a rescue, and nothing checks that `rescued` appears.
+- A run's first rescue excuses every later refusal of a baton, in any database.
+
 ## The runs before it
 
 There were 33, from 4d72eed5 to a372038a, with 429 faults, 279,182 acknowledged writes and 227,676 checked reads. They also met rotten files, cells, a bucket that is full or busy, and two had nodes built with `-race`.
