@@ -18,6 +18,8 @@ const (
 	Third
 	// Fourth is that of release 0.2. CHANGELOG.md lists what waits for it.
 	Fourth
+	// Fifth is that of release 0.3. CHANGELOG.md lists what waits for it.
+	Fifth
 
 	next
 )
