@@ -51,6 +51,8 @@ type facts struct {
 	Exported bool
 	// KeysHaveTokens says that the rows of Keys go only to Admin, as they do from 0.2.0 on.
 	KeysHaveTokens bool
+	// Feeds has each database's, from 0.2.0 on.
+	Feeds map[string]feedTail
 }
 
 // scopedToken has the statuses of its errors at /metrics and /v1/databases.

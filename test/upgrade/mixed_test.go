@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"cmp"
-	"database/sql"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -10,14 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	_ "github.com/mattn/go-sqlite3"
-
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
-
-// lastRelease is the commit whose build must run beside today's.
-const lastRelease = "8c37632c"
 
 func buildOf(t *testing.T, commit string) string {
 	dir := t.TempDir()
@@ -30,11 +24,19 @@ func buildOf(t *testing.T, commit string) string {
 	return filepath.Join(dir, "bin", "flotilla")
 }
 
+func TestVersion3UpgradesNodeByNodeAndBack(t *testing.T) {
+	upgradeAndGoBack(t, "8c37632c", format.Third)
+}
+
+func TestVersion4UpgradesNodeByNodeAndBack(t *testing.T) {
+	upgradeAndGoBack(t, "94e788b1", format.Fourth)
+}
+
 // Until `cluster upgrade`, whatever one build stores, sends or hands out means the same to the other.
-func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
+func upgradeAndGoBack(t *testing.T, commit string, version format.Version) {
 	t.Parallel()
 	const today = ""
-	released := buildOf(t, lastRelease)
+	released := buildOf(t, commit)
 	c := harness.Prepare(t, harness.Options{Secure: true, Flags: []string{"--log-limit", "64MiB"}})
 	for _, n := range c.Nodes {
 		n.Binary = released
@@ -43,6 +45,11 @@ func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
 	c.Init()
 	n1, n2, n3 := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	m := &mixture{t: t, c: c, migrations: map[string]string{"001_entries.sql": schema["001_entries.sql"]}, sums: map[string]int64{}}
+	consumers := t.TempDir()
+	if version >= format.Fourth { // which came with the feed and the clients
+		m.do(n1, "feed", "on", "--all")
+		m.earlier = newEarlierPrograms(t, released, consumers)
+	}
 	m.do(n1, "backup", "start", "file://"+t.TempDir())
 	m.do(n1, "migrate", writeMigrations(t, m.migrations))
 	load := startLoad(t, c)
@@ -60,14 +67,16 @@ func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
 	m.workAt(n1)
 	replace(today, harness.Stop, n1)
 	m.workAt(n1)
-	if out, _ := command(t, n1, "feed", "on", "--all").CombinedOutput(); strings.Contains(string(out), "is on") {
-		t.Errorf("beside a release that would record nothing: %s", out)
+	if version < format.Fourth {
+		if out, _ := command(t, n1, "feed", "on", "--all").CombinedOutput(); strings.Contains(string(out), "is on") {
+			t.Errorf("beside a release that would record nothing: %s", out)
+		}
 	}
 	replace(today, harness.Kill, n2)
 	m.workAt(n3)
 	replace(today, harness.Stop, n3)
 	m.workAt(n2)
-	same(t, "the version before the upgrade", clusterVersion(t, n1), format.Third)
+	same(t, "the version before the upgrade", clusterVersion(t, n1), version)
 
 	replace(released, harness.Kill, n1)
 	replace(released, harness.Stop, n2, n3)
@@ -82,9 +91,8 @@ func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
 	m.workAt(n1)
 	m.workAt(n2)
 	load.audit()
-	mirror := filepath.Join(t.TempDir(), "mirror.db")
-	awaitSuccess(t, c, "feed", "mirror", "--once", "--into", mirror)
-	same(t, "the mirror of what the release has made", mirroredSum(t, mirror, "firm-2"), m.sums["firm-2"])
+	awaitSuccess(t, c, mirrorOnce(consumers)...)
+	m.checkMirror(consumers)
 
 	n3.Stop()
 	files := fingerprint(t, n3.Dir)
@@ -95,14 +103,6 @@ func TestTheLastReleaseUpgradesNodeByNodeAndBack(t *testing.T) {
 	same(t, "the files that it has refused", fingerprint(t, n3.Dir), files)
 }
 
-func mirroredSum(t *testing.T, mirror, name string) (sum int64) {
-	db, err := sql.Open("sqlite3", mirror)
-	must(t, err)
-	defer db.Close()
-	must(t, db.QueryRow("SELECT sum(amount) FROM entries WHERE _database = ?", name).Scan(&sum))
-	return sum
-}
-
 // A mixture is a cluster whose nodes change their builds, with all that it must remember meanwhile.
 type mixture struct {
 	t          *testing.T
@@ -111,7 +111,8 @@ type mixture struct {
 	sums       map[string]int64 // of the amounts in each database
 	tokens     []token
 	scoped     []scopedToken
-	deleted    string // by the last call of workAt, for the next to undelete
+	deleted    string           // by the last call of workAt, for the next to undelete
+	earlier    *earlierPrograms // nil if the release has none
 }
 
 // do runs a command of a node's own build against it.
@@ -163,6 +164,9 @@ func (m *mixture) workAt(n *harness.Node) {
 	m.tokens = append(m.tokens, revoked, token{Database: name, Token: m.do(n, "db", "token", name)})
 	m.scoped = append(m.scoped, scopedToken{Token: m.do(n, "token", "create", "--scope", "observe", "--subject", "test")})
 	m.check()
+	if m.earlier != nil {
+		m.useEarlierPrograms(name, n)
+	}
 }
 
 // postAcrossNodes hands one transaction's baton to every node.

@@ -33,8 +33,10 @@ func TestReleasedDataOpensInPlace(t *testing.T) {
 			}
 			startAll(t, c)
 			f.check(t, c)
+			f.checkConsumersGoOn(t, c)
 			run(t, command(t, c.Nodes[0], "cluster", "upgrade"))
 			f.check(t, c)
+			f.checkConsumersGoOn(t, c)
 			if f.Backup {
 				f.checkBackupGoesOn(t, c)
 			}
@@ -45,7 +47,13 @@ func TestReleasedDataOpensInPlace(t *testing.T) {
 
 func TestReleasedExportsAreImported(t *testing.T) {
 	t.Parallel()
-	old, f := unpack(t, "testdata/8c37632c-stopped.tar.gz")
+	for _, release := range []string{"8c37632c", "0.2.0"} {
+		t.Run(release, func(t *testing.T) { importExports(t, "testdata/"+release+"-stopped.tar.gz") })
+	}
+}
+
+func importExports(t *testing.T, fixture string) {
+	old, f := unpack(t, fixture)
 	c := harness.Start(t, harness.Options{Nodes: 1, Flags: options.Flags})
 	n := c.Nodes[0]
 	run(t, command(t, n, "migrate", writeMigrations(t, schema)))
@@ -101,6 +109,9 @@ func (f facts) check(t *testing.T, c *harness.Cluster) {
 	same(t, "the migrations", migrations(t, n), f.Migrations)
 	for i, k := range f.Keys {
 		same(t, "the answer to "+k.Key+" in "+k.Database, k.send(t, c.Nodes[i%len(c.Nodes)]), k.Answer)
+	}
+	for name, got := range f.currentFeeds(t, n) {
+		same(t, "the feed of "+name, got, f.Feeds[name])
 	}
 	for _, n := range c.Nodes {
 		for _, k := range f.Tokens {

@@ -61,6 +61,10 @@ func TestRecord(t *testing.T) {
 		must(t, r.n.Create(name, nil))
 	}
 	r.do("migrate", writeMigrations(t, schema))
+	if r.KeysHaveTokens { // the feed came with the same version
+		r.Feeds = map[string]feedTail{}
+		r.do("feed", "on", "--all", "--keep", forever)
+	}
 	r.write("first")
 	r.issue("before the rescue", r.names...)
 	r.rescue("rescued", first)
@@ -180,7 +184,11 @@ func (r *recorder) end(ending string, how func(...*harness.Node)) {
 			r.RowsWritten[name] = rowsWritten(t, r.n, name, r.Day)
 		}
 	}
+	if r.KeysHaveTokens {
+		r.follow()
+	}
 	r.write("last-" + ending)
+	r.Feeds = r.currentFeeds(t, r.n)
 	r.Databases = map[string]database{}
 	for _, name := range r.names {
 		r.Databases[name] = inspect(t, r.n, name)
@@ -200,6 +208,9 @@ func (r *recorder) end(ending string, how func(...*harness.Node)) {
 	run(t, exec.Command("cp", r.c.SecretFile, dir))
 	if r.Backup {
 		run(t, exec.Command("cp", "-a", filepath.Join(r.n.WorkDir, backupDir), dir))
+	}
+	if len(r.Feeds) > 0 {
+		run(t, exec.Command("cp", "-a", filepath.Join(r.n.WorkDir, consumersDir), dir))
 	}
 	for _, n := range r.c.Nodes {
 		run(t, exec.Command("cp", "-a", n.Dir, filepath.Join(dir, n.Name)))
