@@ -60,6 +60,7 @@ class Cluster:
         self.given = [Node(address, self._tls, given=True) for address in addresses]
         self.leaders: dict[str, Node] = {}  # each database's, as its last answer named it
         self.reached = False  # a node has answered at some time; until then, failure means a bad address
+        self._process = os.getpid()  # whose sockets, lock and probes these are
         self._lock = threading.Lock()
         self._all = list(self.given)
         self._turn = 0
@@ -68,6 +69,8 @@ class Cluster:
 
     def pick(self, database: str, avoid: Node | None) -> Node:
         """Returns the leader, or else the next node that is up, or else the next that was given. It passes over avoid if it can."""
+        if os.getpid() != self._process:  # a fork in C, as uWSGI's, runs no hook of Python's
+            self.forget_connections()
         with self._lock:
             leader = self.leaders.get(database)
             if leader and leader is not avoid and self._is_up(leader):
@@ -114,6 +117,7 @@ class Cluster:
         for node in {*self._all, *self.leaders.values()}:
             node.pool.clear()
             node.probing = False
+        self._process = os.getpid()  # last, since other threads then go on
 
     def _ask_for_list(self, node: Node, database: str, token: str) -> None:
         status, cluster_id, body = _get(node, f"/db/{database}/nodes", token, _LIST_RETRY)
@@ -215,7 +219,3 @@ def cluster_at(addresses: tuple[Address, ...], discovers: bool, ca_file: str | N
 def _forget_connections() -> None:
     for cluster in list(_clusters.values()):
         cluster.forget_connections()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_forget_connections)

@@ -6,6 +6,7 @@ leave a silent node, and needs no thread while all goes well.
 
 import http.client
 import io
+import os
 import selectors
 import socket
 import ssl
@@ -71,8 +72,9 @@ class Pool:
             sock.close()
 
     def clear(self) -> None:
-        while self._idle:
-            self._idle.pop()[0].close()
+        idle, self._idle = self._idle, []
+        for sock, _ in idle:
+            sock.close()
 
 
 class Exchange:
@@ -84,6 +86,7 @@ class Exchange:
         self._pool = pool
         self._sock: socket.socket | None = None
         self._ticked = time.monotonic()
+        self._process = os.getpid()
 
     def send(self, path: str, headers: str, body: bytes | None, dial_timeout: float) -> http.client.HTTPResponse:
         address = self._pool.address
@@ -117,6 +120,8 @@ class Exchange:
     __del__ = close  # as for a cursor that was dropped before its last row
 
     def wait(self, operation: Callable[..., T], *arguments: Any) -> T:
+        if os.getpid() != self._process:  # as with a cursor whose rows were arriving at a fork
+            raise ConnectionError("the connection is another process's")
         while True:
             if time.monotonic() - self._ticked >= TICK:
                 self._ticked = time.monotonic()

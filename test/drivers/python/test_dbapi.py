@@ -1,10 +1,12 @@
 import contextlib
+import ctypes
 import datetime
 import decimal
 import math
 import os
 import random
 import sqlite3
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -209,10 +211,14 @@ def test_a_result_that_is_too_large_for_one_response_is_streamed(db: Connection,
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
-def test_a_forked_process_has_sockets_of_its_own(name: str) -> None:
-    db = flotilla.connect(f"{NODE}/db/{name}", auth_token=TOKEN)
+@pytest.mark.parametrize("fork", [os.fork, ctypes.PyDLL(None).fork], ids=["in Python", "in C, as by uWSGI"])
+def test_a_forked_process_has_sockets_of_its_own(name: str, fork: Callable[[], int]) -> None:
+    db = flotilla.connect(f"{NODE}/db/{name}", auth_token=TOKEN, only_given_nodes=True)
     db.execute("SELECT 1")
-    child = os.fork()
+    for thread in threading.enumerate():  # one that waits for the interpreter would stop a child that has run no hooks
+        if thread.daemon:
+            thread.join()
+    child = fork()
     try:
         right = all(db.execute("SELECT ?", [child + i]).fetchone() == (child + i,) for i in range(200))
     except flotilla.Error:
