@@ -39,6 +39,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/logging"
 	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
+	"github.com/flotilla-db/flotilla/internal/memory"
 )
 
 // Options configures a Server. Router and Cluster are required; zero means the default elsewhere.
@@ -131,7 +132,7 @@ type Server struct {
 // New makes a Server. It fails only on a certificate that cannot be loaded.
 func New(o Options) (*Server, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.MaxConnections = cmp.Or(o.MaxConnections, connectionLimit(machine.Descriptors(), machine.Memory()))
+	o.MaxConnections = cmp.Or(o.MaxConnections, MaxConnections())
 	s := &Server{o: o, browsers: newBrowserPolicy(o.Hosts)}
 	s.closing, s.close = context.WithCancel(context.Background())
 	if o.CertFile != "" || o.KeyFile != "" {
@@ -205,8 +206,9 @@ func (s *Server) openFastPath(l net.Listener) (_ *fastpath.Listener, err error) 
 		Pace:           cmp.Or(s.o.Pace, new(pace.Pace)),
 		Lend:           s.o.Lend,
 		MaxConnections: s.o.MaxConnections,
-		HeaderTimeout:  headerTimeout,
-		IdleTimeout:    idleTimeout,
+		Memory:         machine.Account, SpareMemory: memory.BudgetOf(machine.Memory()).Connections,
+		HeaderTimeout: headerTimeout,
+		IdleTimeout:   idleTimeout,
 	})
 	return s.fastPath, err
 }
@@ -222,8 +224,11 @@ func (s *Server) closeFastPath(ctx context.Context) error {
 	return d.Shutdown(ctx)
 }
 
+// MaxConnections returns the default of [Options.MaxConnections].
+func MaxConnections() int { return connectionLimit(machine.Descriptors(), machine.Memory()) }
+
 // connectionLimit leaves half of the file descriptors to the databases, the log and the peers. It leaves
-// about half of the memory too: one with a good token is in no budget, and can hold 135 KB of a request.
+// about half of the memory too: one with a good token can hold 135 KB of a request, until the node's account is exhausted.
 func connectionLimit(descriptors int, memory int64) int {
 	const memoryForEach = 256 << 10
 	return int(min(int64(descriptors/2), memory/memoryForEach, maxConnections))

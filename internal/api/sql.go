@@ -98,7 +98,9 @@ func (s *Server) serveCall(
 		if nodesTurn(r, name); len(body) > admission.Small {
 			body = bytes.Clone(body[:admission.Small]) // so that the hold covers the copy which a workaround sends in its place
 		}
-		response, client = s.tracker.Do(visit)
+		if response, client = s.tracker.Do(visit); r.Context().Err() != nil {
+			s.controller.Abandon(x, response)
+		}
 		clientsTurn(w, r, name)
 	case p.Code == admission.NotApplied.Code:
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(linger))

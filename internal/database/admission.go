@@ -29,21 +29,22 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 		return nil, Reply{Status: NotLeader}
 	}
 	t, timed := m.tenants[c.Group], !m.options.patient
+	inquires := c.Stage == Inquiring
 	if t == nil {
-		if timed && m.scheduler.Lag(nil, now) > maxLag || !c.System && m.residence.full(len(m.tenants)) {
+		if !inquires && (timed && m.scheduler.Lag(nil, now) > maxLag || !c.System && m.residence.full(len(m.tenants))) {
 			return nil, m.shed()
 		}
 		t = m.open(c.Group, now)
-	} else if timed && t.calls.Load() > 0 && m.scheduler.Lag(&t.slot, now) > maxLag {
-		return nil, m.shed()
 	}
 	if !c.System {
 		m.residence.usedAt = now
 	}
 	calls, size := t.calls.Load(), t.callBytes.Load()+int64(len(c.Body))
 	switch {
-	case t.inTransaction && calls < 2*maxCalls && size < 2*maxCallBytes && HasBaton(c.Body):
-		// The calls that wait for a transaction must not keep it from ending.
+	case (inquires || t.inTransaction && HasBaton(c.Body)) && calls < 2*maxCalls && size < 2*maxCallBytes:
+		// Finishing goes before beginning: only these can end a doubt, or the transaction that others wait for.
+	case timed && calls > 0 && m.scheduler.Lag(&t.slot, now) > maxLag:
+		return nil, m.shed()
 	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
 		return nil, notApplied(databaseOverloaded)
 	case timed && m.scheduler.ShedsForCPU(&t.slot, now),

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -209,4 +210,25 @@ func (c *Call) OnlyCommits() bool {
 	s := stream.Peek(p.Baton)
 	return s.Step.CommitRow != 0 &&
 		slices.Equal(slices.Collect(s.Verbs(p)), []sqlite.Verb{sqlite.Commit})
+}
+
+// Finishes reports whether the call is a step of a transaction that is open, as far as its baton knows.
+func (c *Call) Finishes() bool {
+	if !HasBaton(c.Body) {
+		return false
+	}
+	start := c.Body[:min(len(c.Body), maxLoneCommit)]
+	baton := hrana.FindBaton(bytes.NewReader(start), len(start))
+	return len(baton) == 0 || stream.Peek(baton).Step.Txn != 0 // one that comes late in a large call is given the benefit of the doubt
+}
+
+// Undoing returns a call that rolls back the transaction which a call has begun and left open, if its response shows one.
+func (c *Call) Undoing(response []byte) (undo Call, begun bool) {
+	baton := hrana.BatonOf(response, c.Kind == Cursor)
+	if step := stream.Peek(baton).Step; step.Txn == 0 || step.Number != 0 {
+		return Call{}, false
+	}
+	undo = *c
+	undo.Kind, undo.Key, undo.Body = PipelineV3, "", hrana.CloseCall(baton)
+	return undo, true
 }

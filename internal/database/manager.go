@@ -217,7 +217,7 @@ func newManager(h engine, o Options) *Manager {
 		Now: m.now, Boot: rand.Uint32(), Lifetime: m.options.KeyLifetime, MaxResultSize: m.options.MaxResultSize,
 		AllowsFourth: func() bool { return m.options.Allows(format.Fourth) }, Spare: m.options.forWriter(),
 	}
-	m.residence.limit = m.options.OpenMemory
+	m.residence.limit, m.residence.node = m.options.OpenMemory, m.options.pool.Node
 	m.metrics = newMetrics(m, o.Registerer)
 	m.scheduler = m.newScheduler()
 	return m
@@ -247,6 +247,9 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 		m.goroutines.Go(func() { t.attend(j, func() { t.visit(j) }) })
 		m.mu.Unlock()
 		return
+	}
+	if c.System { // clients' calls may be waiting for it
+		t.slot.Expedite()
 	}
 	m.scheduler.Enqueue(&t.slot, j, scheduler.Arrival{Overlaps: t.calls.Load() > 1, InTransaction: t.inTransaction})
 	t.considerOvertaking(now)

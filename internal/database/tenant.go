@@ -125,6 +125,7 @@ func (t *tenant) takeTurn(w *worker) {
 	}
 
 	m.mu.Lock()
+	t.fit()
 	t.endTurn(turn)
 	m.evict(now)
 }

@@ -17,7 +17,7 @@ func (m *Manager) newScheduler() *scheduler.Scheduler[*tenant, *job] {
 	return scheduler.New[*tenant, *job](scheduler.Options[*tenant]{
 		Lock: &m.mu, Host: m.host, Now: m.now, NewRunner: m.newWorker, Go: m.goroutines.Go,
 		Workers: m.options.Workers, LongWrites: m.options.longWrites, WriteLineFull: tooManyWrites,
-		Crowded: m.options.crowded, NoBursts: m.options.noBursts,
+		MayOpen: m.residence.mayOpen, Crowded: m.options.crowded, NoBursts: m.options.noBursts,
 		Demotions: m.metrics.demotions, DiskWaits: m.metrics.diskWaits,
 	})
 }

@@ -53,3 +53,8 @@ func Extend(response, baton []byte, more func(*Writer)) []byte {
 	more(&w)
 	return w.Finish(baton)
 }
+
+// CloseCall returns the body of a call that closes a stream, and so rolls its transaction back.
+func CloseCall(baton []byte) []byte {
+	return append(AppendString([]byte(`{"baton":`), baton), `,"requests":[{"type":"close"}]}`...)
+}

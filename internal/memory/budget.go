@@ -1,7 +1,8 @@
 package memory
 
 // A Budget is the most that each user of a node's memory may take, in bytes. These are all the shares that follow the
-// node's size. They do not add up: the [Account] lowers some as others grow, and its README says how.
+// node's size. The [Account] lowers Queued, Pending, LargeWrites and Transactions as the others grow. Those fit
+// the node together, which a test asserts.
 type Budget struct {
 	// Queued is for deltas that are not committed yet, and Tails for the applied entries that slow followers may need.
 	Queued, Tails int64
@@ -14,6 +15,8 @@ type Budget struct {
 	Checkpoints, Heads, Rereads int64
 	// OpenDatabases is for their connections, and Transactions for what those keep between two calls.
 	OpenDatabases, Transactions int64
+	// Connections is what clients' connections keep however short of memory the node is.
+	Connections int64
 	// Spare is what the arena of a busy node keeps of the memory that has been freed. To give it back splits huge pages,
 	// and the next checkpoint would only take it again.
 	Spare int64
@@ -28,7 +31,7 @@ func BudgetOf(node int64) Budget {
 		Pending:     min(spare/2, max(4<<30, node/4)),
 		LargeWrites: node / 12,
 		Checkpoints: node / 24, Heads: node / 24, Rereads: min(node/48, 256<<20),
-		OpenDatabases: node / 12, Transactions: node / 6,
+		OpenDatabases: node / 12, Transactions: node / 6, Connections: node / 8,
 		Spare: min(node/12, 256<<20),
 	}
 }

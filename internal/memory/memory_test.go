@@ -101,3 +101,18 @@ func TestTheArenaGivesBackOnlyWhatTheNodeCannotSpare(t *testing.T) {
 		t.Errorf("%d MiB are spare", a.Arena().Spare()/mib)
 	}
 }
+
+// What an exhausted account cannot lower must leave it room to recover. The oldest large write comes on top.
+func TestTheSharesThatAreNeverLoweredFitTheNode(t *testing.T) {
+	for _, node := range []int64{3 << 30, 4 << 30, 16 << 30, 256 << 30} {
+		const largestWrite = 768 * mib
+		a, b := NewAccount(node), BudgetOf(node)
+		fixed := b.Connections + b.OpenDatabases + b.Tails + b.Checkpoints + b.Heads + b.Rereads + a.least + a.part
+		if fixed > hardParts*a.part {
+			t.Errorf("of %d MiB they take %d, so the account could stay exhausted", node/mib, fixed/mib)
+		}
+		if all := fixed + b.Pending/2 + largestWrite; all > node {
+			t.Errorf("of %d MiB they take %d, with the least that may be pending and the largest write", node/mib, all/mib)
+		}
+	}
+}

@@ -127,14 +127,19 @@ func (c *call) traceable() bool { return !c.relayed && c.HasTicket() }
 
 func (r *Router) admit(c *call, now time.Duration) bool {
 	c.arrived = now
-	full := r.calls >= maxCalls || r.calls > 0 && r.bytes+len(c.Body) > maxBytes
-	r.calls++
+	full := r.calls >= maxCalls || r.calls > 0 && r.bytes+len(c.Body) > maxBytes || r.lacksConnection(c, 0)
+	if full && r.calls < 2*maxCalls && r.bytes+len(c.Body) <= 2*maxBytes {
+		full = !c.Finishes()
+	}
+	if r.calls++; c.holdsConnection() {
+		r.holding++
+	}
 	if c.background = c.System && r.draining; c.background {
 		r.background++
 	}
 	r.bytes += len(c.Body)
 	if full && !c.System {
-		r.refuse(c, "this node has too many calls in flight")
+		r.refuse(c, tooManyCalls)
 		return false
 	}
 	return true
@@ -446,6 +451,9 @@ func (r *Router) finish(c *call, reply database.Reply) {
 	}
 	if r.calls--; c.background {
 		r.background--
+	}
+	if c.holdsConnection() {
+		r.holding--
 	}
 	r.bytes -= len(c.Body)
 	c.crowd.leave()

@@ -45,7 +45,26 @@ func (r *Router) refuseCrowded(c *call, now time.Duration) bool {
 		r.refuse(c, w.why)
 		return true
 	}
+	if r.lacksConnection(c, w.calls-1) && !c.Finishes() { // which is counted already
+		r.refuse(c, tooManyCalls)
+		return true
+	}
 	c.crowd = w
 	w.calls++
 	return false
+}
+
+// A call over HTTP holds a connection for as long as it waits, as for a write lock. If such calls had all of them, the
+// transaction that they wait for could not send its next step. So they get only a share, of which each database must
+// leave as much as it holds. A step of an open transaction is never refused for that.
+const (
+	waitingShare = 2 // one in so many
+	tooManyCalls = "this node has too many calls in flight"
+)
+
+func (c *call) holdsConnection() bool { return !c.System && !c.relayed && c.Kind != database.Socket }
+
+// lacksConnection reports whether a call would leave too few, if its database has so many under way.
+func (r *Router) lacksConnection(c *call, own int) bool {
+	return r.holding+own >= r.mostHolding && c.holdsConnection()
 }

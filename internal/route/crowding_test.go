@@ -1,10 +1,13 @@
 package route
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 )
 
 func TestWhatALeaderWouldRefuseIsNotSentToIt(t *testing.T) {
@@ -61,4 +64,55 @@ func TestWhatALeaderWouldRefuseIsNotSentToIt(t *testing.T) {
 			w.submit(at, "db", write).is(database.OK)
 		})
 	}
+}
+
+// stepOf returns a call whose baton names a transaction, or with zero none.
+func stepOf(txn uint64) database.Call {
+	baton := new(stream.NewCodec([]byte("key"), nil)).Encode(&stream.State{Step: stream.Step{Txn: txn}}, 1)
+	return database.Call{Body: fmt.Appendf(nil, `{"baton":"%s","requests":[]}`, baton)}
+}
+
+func TestCallsThatWaitLeaveConnectionsToTheTransactionsThatTheyWaitFor(t *testing.T) {
+	const connections = 128
+	simulate(t, func(w *world) {
+		leader := w.nodes["a"]
+		taken := func(name string, c database.Call) bool {
+			var before, after int
+			w.change(func() { before = leader.calls })
+			w.submit("x", name, c)
+			time.Sleep(10 * latency)
+			w.change(func() { after = leader.calls })
+			return after > before
+		}
+		w.change(func() { w.nodes["x"].mostHolding, leader.delay = connections/waitingShare, 20*time.Second })
+		var shares []int
+		for group := uint64(2); len(shares) == 0 || shares[len(shares)-1] > 0; group++ {
+			name, share := fmt.Sprint("db", group), 0
+			w.change(func() { w.create(name, group, "a", "b", "c") })
+			for share < connections && taken(name, write) {
+				share++
+			}
+			if shares = append(shares, share); len(shares) > 10 {
+				break
+			}
+		}
+		if want := []int{32, 16, 8, 4, 2, 1, 1, 0}; !slices.Equal(shares, want) {
+			t.Errorf("the databases in turn got %v connections, want %v", shares, want)
+		}
+		if taken("db2", stepOf(0)) {
+			t.Error("a stream outside a transaction got a connection")
+		}
+		for name, c := range map[string]database.Call{
+			"a transaction's step": stepOf(7), "a socket's call": {Kind: database.Socket}, "the node's own call": {System: true},
+		} {
+			if !taken("db2", c) {
+				t.Errorf("%s was refused", name)
+			}
+		}
+		time.Sleep(time.Minute)
+		if !taken("db2", write) {
+			t.Error("the connections were not given back")
+		}
+		time.Sleep(time.Minute)
+	})
 }

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -94,31 +95,35 @@ type Options struct {
 	Transport Transport
 	// KeyLifetime is how long idempotency keys are kept. Zero stands for a minute or more.
 	KeyLifetime time.Duration
+	// Connections is how many clients can have to this node. Zero is any number.
+	Connections int
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
 }
 
 // A Router is safe for concurrent use.
 type Router struct {
-	name      string
-	host      Host
-	databases Databases
-	transport Transport
-	log       *slog.Logger
-	complaint sync.Once
-	metrics   metrics
-	epoch     time.Time     // times below are measured from it, on the monotonic clock
-	keyTrust  time.Duration // how long after a call arrived its key is sure to be remembered
-	stopped   context.Context
-	stop      context.CancelFunc
-	spare     sync.Pool // of calls
-	book      billing.Book
+	name        string
+	host        Host
+	databases   Databases
+	transport   Transport
+	log         *slog.Logger
+	complaint   sync.Once
+	metrics     metrics
+	epoch       time.Time     // times below are measured from it, on the monotonic clock
+	keyTrust    time.Duration // how long after a call arrived its key is sure to be remembered
+	mostHolding int           // see waitingShare
+	stopped     context.Context
+	stop        context.CancelFunc
+	spare       sync.Pool // of calls
+	book        billing.Book
 
 	// mu guards all below, and every call, place and contact. Release it with unlock.
 	mu               machine.Mutex
 	draining, closed bool
 	calls            int // admitted and not finished
 	background       int // those of them that Drain does not wait for
+	holding          int // those that hold a client's connection
 	bytes            int
 	firstID          uint64
 	lastUnsure       map[string]uint64 // by node: see noteUnsure
@@ -152,14 +157,15 @@ type Router struct {
 func New(o Options) *Router {
 	first := rand.Uint64()
 	r := &Router{
-		name:      o.Name,
-		host:      o.Host,
-		databases: o.Databases,
-		transport: o.Transport,
-		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		epoch:     time.Now().Add(-time.Hour), // so that the zero time is long ago
-		keyTrust:  cmp.Or(o.KeyLifetime, time.Minute) / 2,
-		firstID:   first, lastID: first, lastUnsure: map[string]uint64{},
+		name:        o.Name,
+		host:        o.Host,
+		databases:   o.Databases,
+		transport:   o.Transport,
+		log:         cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		epoch:       time.Now().Add(-time.Hour), // so that the zero time is long ago
+		keyTrust:    cmp.Or(o.KeyLifetime, time.Minute) / 2,
+		mostHolding: cmp.Or(o.Connections/waitingShare, math.MaxInt),
+		firstID:     first, lastID: first, lastUnsure: map[string]uint64{},
 		lastTicket: receipts.ID{Origin: rand.Uint64()},
 		lookups:    lookups{byName: map[string]*lookup{}, polls: map[uint64]*poll{}},
 		here:       map[uint64]*call{},

@@ -89,6 +89,9 @@ func (c *conn) resume(l *loop) error {
 		if c.problem == nil {
 			response = l.fastPath.o.Controller.Answer(&c.exchange, c.reply)
 		}
+		if c.socket.HungUp() {
+			l.fastPath.o.Controller.Abandon(&c.exchange, response)
+		}
 		if response.Problem != nil {
 			c.standing.trust(false) // the token may be revoked, or its database gone
 		}

@@ -190,7 +190,18 @@ func (d *Listener) admit() {
 	}
 }
 
+// surplus is how many connections the node has no memory for.
+func (d *Listener) surplus() int {
+	if over := len(d.slots) - int(d.o.SpareMemory/httpCost); over > 0 && d.o.Memory.Exhausted() {
+		return over
+	}
+	return 0
+}
+
 func (d *Listener) awaitSlot() bool {
+	if !await(d.closing, func() bool { return d.surplus() == 0 }) {
+		return false
+	}
 	for {
 		select {
 		case d.slots <- struct{}{}:

@@ -154,6 +154,7 @@ func (l *loop) attend(c *conn, step func(*conn, *loop) error) {
 func (l *loop) sweep(p phase) {
 	l.swept = l.now
 	l.fastPath.strangers.fit(0) // some may have lost their trust
+	l.fastPath.strangers.evictStalled(l.fastPath.surplus())
 	crowded := 10*len(l.fastPath.slots) >= 9*cap(l.fastPath.slots)
 	if crowded {
 		l.fastPath.idlers.expire(l.now.Add(-crowdedIdle))

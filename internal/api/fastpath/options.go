@@ -20,9 +20,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
+	"github.com/flotilla-db/flotilla/internal/memory"
 )
 
-// Options configure a Listener. Only TLS, Lend and StrangerBudget may be left out.
+// Options configure a Listener. Only TLS, Lend, Memory and StrangerBudget may be left out.
 type Options struct {
 	Controller *admission.Controller
 	TLS        *tls.Config
@@ -36,6 +37,9 @@ type Options struct {
 
 	// MaxConnections includes those passed on. Further ones wait in the kernel's backlog.
 	MaxConnections int
+	// Memory is the node's account. While that is exhausted, there are no more connections than SpareMemory holds.
+	Memory         *memory.Account
+	SpareMemory    int64
 	StrangerBudget int           // in bytes, for connections that have shown no good token; 0 is the default
 	HeaderTimeout  time.Duration // for a TLS handshake, and for a request's head
 	IdleTimeout    time.Duration // between requests

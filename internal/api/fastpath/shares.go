@@ -67,13 +67,36 @@ func (s *strangers) evictHog() {
 	s.hogs.Store(new(slices.Collect(maps.Keys(held))))
 	s.hogUntil.Store(now + int64(stallGrace))
 	for st := range s.open {
-		if owner, since := st.owner.Load(), st.clientsTurn.Load(); held[owner] > 1 && since != 0 && now-since > int64(stallGrace) &&
-			st.evict != nil && st.place == nil {
-			st.evict()
-			st.evict = nil
+		if owner := st.owner.Load(); held[owner] > 1 && st.evictIfStalled(now) {
 			held[owner] -= 2
 		}
 	}
+}
+
+// evictStalled frees up to so many connections, whoever owns them.
+func (s *strangers) evictStalled(most int) {
+	if most == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := sinceStart(time.Now())
+	for st := range s.open {
+		if most > 0 && st.evictIfStalled(now) {
+			most--
+		}
+	}
+}
+
+// evictIfStalled frees a trusted connection that has kept the node waiting for stallGrace. strangers.mu is held.
+func (st *standing) evictIfStalled(now int64) bool {
+	since := st.clientsTurn.Load()
+	if since == 0 || now-since <= int64(stallGrace) || st.evict == nil || st.place != nil {
+		return false
+	}
+	st.evict()
+	st.evict = nil
+	return true
 }
 
 func (c *passedConn) setTurn(owner string, nodes bool) (givesWay bool) {

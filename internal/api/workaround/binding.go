@@ -98,7 +98,7 @@ func (t *Tracker) Closed(conn net.Conn, orderly bool) {
 	t.mu.Unlock()
 	if c.baton != nil {
 		t.o.Controller.Submit(&admission.Exchange{
-			Grant: c.grant, Kind: database.PipelineV3, Body: stock.HungUp.Sign(closeCall(c.baton)),
+			Grant: c.grant, Kind: database.PipelineV3, Body: stock.HungUp.Sign(hrana.CloseCall(c.baton)),
 		}, func(database.Reply) {})
 	}
 }

@@ -110,13 +110,8 @@ func (t *Tracker) tell(grant admission.Grant, client stock.Client, body []byte) 
 // EndTransaction is for a call that cannot be read. If its start has a baton, no COMMIT may go on without it.
 func (t *Tracker) EndTransaction(grant admission.Grant, call io.Reader) {
 	if baton := hrana.FindBaton(io.LimitReader(call, admission.Small), admission.Small); baton != nil {
-		t.tell(grant, stock.HungUp, closeCall(baton))
+		t.tell(grant, stock.HungUp, hrana.CloseCall(baton))
 	}
-}
-
-// closeCall returns the body of a call that rolls a stream's transaction back.
-func closeCall(baton []byte) []byte {
-	return append(hrana.AppendString([]byte(batonFirst), baton), `,"requests":[{"type":"close"}]}`...)
 }
 
 func intentOf(kind database.Kind, body []byte) stock.Intent {

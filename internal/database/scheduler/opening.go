@@ -18,9 +18,19 @@ const (
 // openings are the databases that wait for such a turn, and are not in a ready line yet.
 type openings[D any, C Call] struct {
 	line     Queue[*Slot[D, C]]
+	underWay int // those that have left it, and whose turn has not ended
 	fedAt    time.Duration
 	reminder *time.Timer // asks for a round while any waits
 }
+
+// openness says where a database is on its way to being open.
+type openness uint8
+
+const (
+	open    openness = iota
+	shut             // its next turn with a call will open it
+	opening          // that turn is under way
+)
 
 // lag is how much longer than is usual the first has waited.
 func (o *openings[D, C]) lag(now time.Duration) time.Duration {
@@ -32,12 +42,60 @@ func (o *openings[D, C]) lag(now time.Duration) time.Duration {
 
 // ScheduleOpening is Schedule for a database whose next turn will open it.
 func (s *Scheduler[D, C]) ScheduleOpening(slot *Slot[D, C], now time.Duration) {
+	if slot.openness == open {
+		slot.openness = shut
+	}
 	if slot.state != resting || s.closed {
 		s.Schedule(slot, now)
 		return
 	}
 	slot.state, slot.readyAt = ready, now
 	s.openings.line.Push(slot)
+}
+
+// Shut says that the turn which is about to end has closed the database.
+func (s *Scheduler[D, C]) Shut(slot *Slot[D, C]) {
+	s.endOpening(slot)
+	slot.openness = shut
+}
+
+// Expedite lets a database that is shut have its next turn like any other.
+func (s *Slot[D, C]) Expedite() {
+	if s.openness == shut {
+		s.openness = open
+	}
+}
+
+// Opening reports whether the database's present turn opens it.
+func (s *Slot[D, C]) Opening() bool { return s.openness == opening }
+
+// mayOpen asks because each opening takes its memory long before its turn ends, and any number can be detached.
+func (s *Scheduler[D, C]) mayOpen() bool {
+	return s.closed || s.options.MayOpen == nil || s.options.MayOpen(s.openings.underWay)
+}
+
+func (s *Scheduler[D, C]) beginOpening(slot *Slot[D, C]) {
+	slot.openness = opening
+	s.openings.underWay++
+}
+
+func (s *Scheduler[D, C]) endOpening(slot *Slot[D, C]) {
+	if slot.openness == opening {
+		slot.openness = open
+		s.openings.underWay--
+	}
+}
+
+// mayBegin reports whether a database that was next in a ready line may have its turn. If not, it waits with the openings.
+func (s *Scheduler[D, C]) mayBegin(slot *Slot[D, C]) bool {
+	if slot.openness != shut {
+		return true
+	} else if !s.mayOpen() {
+		s.openings.line.Push(slot)
+		return false
+	}
+	s.beginOpening(slot)
+	return true
 }
 
 // feedOpenings makes the next one ready if it is due, or more while fewer than so many databases are.
@@ -48,10 +106,11 @@ func (s *Scheduler[D, C]) feedOpenings(ready int, now time.Duration) {
 		if s.workers.detached >= openingTurns*max(s.options.Workers, 1) {
 			due = since >= heldEvery
 		}
-		if !due && !s.closed {
+		if !due && !s.closed || !s.mayOpen() {
 			return
 		}
 		slot := o.line.Pop()
+		s.beginOpening(slot)
 		o.fedAt, slot.state = now, resting
 		s.Schedule(slot, now)
 	}

@@ -96,3 +96,33 @@ func TestATurnThatWaitsForTheDiskGoesOnWithItsCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMoreDatabasesAreOpenedAtOnceThanFit(t *testing.T) {
+	t.Parallel()
+	const fit = 3
+	n := newNode(idleHost{})
+	n.options.MayOpen = func(underWay int) bool { return underWay < fit }
+	slots := make([]Slot[int, call], 20)
+	for i := range slots {
+		if i%2 == 0 {
+			n.Schedule(&slots[i], n.now) // so it is in a ready line when its leadership comes
+		}
+		n.ScheduleOpening(&slots[i], n.now)
+	}
+	var queue Queue[call]
+	for opened := 0; opened < len(slots); {
+		turns := map[*Slot[int, call]]Turn{}
+		for n.now += time.Second; n.next(n.now); {
+			if slot := n.ready.pop(n.now); n.mayBegin(slot) {
+				turns[slot] = n.BeginTurn(&Worker{thread: new(Thread)}, slot, &queue)
+			}
+		}
+		if want := min(fit, len(slots)-opened); len(turns) != want {
+			t.Fatalf("%d are opened at once, want %d", len(turns), want)
+		}
+		for slot, turn := range turns {
+			n.EndTurn(turn, slot, &queue, false)
+			opened++
+		}
+	}
+}

@@ -63,6 +63,8 @@ type Options[D any] struct {
 	Workers, LongWrites int
 	// WriteLineFull reports whether so many long writes are too many to keep waiting.
 	WriteLineFull func(waiting int) bool
+	// MayOpen reports whether there is memory to open a database beside so many that are being opened. Nil is always.
+	MayOpen func(underWay int) bool
 	// Crowded reports whether other programs compete for the processor.
 	Crowded func() bool
 	// NoBursts never gathers calls, so that a test or a benchmark does the same on a busy machine. It is off because

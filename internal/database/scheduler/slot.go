@@ -21,6 +21,7 @@ type Slot[D any, C Call] struct {
 	Bulk bool
 
 	state    state
+	openness openness
 	readyAt  time.Duration
 	inbox    []C // for the next turn
 	gathered []C // for the next burst; fewer than FullTurn
@@ -53,6 +54,10 @@ func (s *Slot[D, C]) Overtaken(first int, left []C, backlog int) {
 func (s *Scheduler[D, C]) Schedule(slot *Slot[D, C], now time.Duration) {
 	switch slot.state {
 	case resting:
+		if slot.openness == shut && slot.Queued() > 0 && !s.closed {
+			s.ScheduleOpening(slot, now)
+			return
+		}
 		if s.ready.len() == 0 {
 			s.lateness.caughtUp = now
 		}

@@ -62,6 +62,7 @@ func (s *Scheduler[D, C]) EndTurn(turn Turn, slot *Slot[D, C], queue *Queue[C], 
 	}
 	s.disk.noteTurn(&slot.diskCost, turn.Began, report)
 
+	s.endOpening(slot)
 	again = more || slot.state == rerun
 	slot.state, slot.backlog = resting, queue.Len()
 	if again {

@@ -153,8 +153,12 @@ func (s *Scheduler[D, C]) workUntilIdle(w *worker[D]) bool {
 	defer s.options.Lock.Unlock()
 	w.thread = thread
 	for now := s.options.Now(); s.next(now) && (s.closed || slices.Contains(ws.active, w)); {
+		slot := s.ready.pop(now)
+		if !s.mayBegin(slot) {
+			continue
+		}
 		w.turn = newTurn
-		w.runner.TakeTurn(s.ready.pop(now).Database)
+		w.runner.TakeTurn(slot.Database)
 		w.turn, now = noTurn, s.options.Now()
 		if ws.inline.worker == w && now > ws.inline.until {
 			s.options.Host.Kick()

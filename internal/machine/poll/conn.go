@@ -94,6 +94,9 @@ func (c *Conn) Note(e Event) {
 	c.hungUp, c.readable = c.hungUp || e.ended, c.readable || e.readable || e.ended
 }
 
+// HungUp reports whether the peer is known to have closed its half.
+func (c *Conn) HungUp() bool { return c.hungUp }
+
 // Close must follow the removal from a set.
 func (c *Conn) Close() error {
 	if !c.detached {

@@ -1,0 +1,24 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// A client may close its half of a connection as soon as it has sent its request, and still read the response. It is
+// taken to have given up only if the call has lasted for gaveUpAfter.
+const gaveUpAfter = 100 * time.Millisecond
+
+// Abandon comes with the response to a client that has hung up. If the call has begun a transaction, nobody will ever
+// have its baton. It would keep the write lock until it timed out, and the clients behind it would give up in their
+// turn. So it is rolled back at once.
+func (g *Controller) Abandon(x *Exchange, r Response) {
+	if r.Problem != nil || r.Omitted != nil || time.Since(x.start) < gaveUpAfter {
+		return
+	}
+	call := g.call(x)
+	if undo, begun := call.Undoing(r.Body); begun {
+		g.router.Submit(x.Grant.Database, undo, func(database.Reply) {})
+	}
+}
