@@ -115,6 +115,16 @@ func (c *call) run(ctx context.Context) (*reply, *Error) {
 	if _, bounded := ctx.Deadline(); !bounded {
 		timeout = time.After(c.client.config.Timeout)
 	}
+	if c.takesLock() {
+		select {
+		case c.lockers.enter() <- struct{}{}:
+			defer c.lockers.leave()
+		case <-timeout:
+			return nil, nil
+		case <-ctx.Done():
+			return nil, nil
+		}
+	}
 	// An attempt starts when next is due, or the scout is back.
 	var next <-chan time.Time
 	var scout <-chan struct{}
