@@ -101,7 +101,7 @@ func (g *group) othersFiles(skipper uint64) (lacking, unheard bool) {
 func (g *group) receiveSkip(s wire.Skip) {
 	// One that comes late may find the replica level again.
 	current := s.Term == g.log.Hard().Term && s.Last == g.log.Last() && !g.n.queue.touched.Has(g)
-	if !current || g.lead != nil || s.Config.Member(g.replica) == nil || !g.file.Dispensable() {
+	if !current || g.lead != nil || s.Config.Member(g.replica) == nil || !g.file.Dispensable(g.file.Lacks(s.Index, s.IndexTerm)) {
 		return
 	}
 	if g.forkedFrom(s.Config.Lineage()) {

@@ -151,7 +151,7 @@ func (l *leader) bestSuccessor() (best uint64) {
 	g := l.g
 	bestScore, busy := 0, g.n.load.CellBusy()
 	l.eachFollower(func(m *member, progress tracker.Progress) {
-		score := 1 + g.n.loop.Rand.IntN(1000) + 1e5*(8*bit(g.wants(m.Node))+4*bit(m.soundDisk())+2*bit(g.n.space.Full() && m.roomy())+
+		score := 1 + g.n.loop.Rand.IntN(1000) + 1e5*(8*bit(g.wants(m.Node))+4*bit(m.soundDisk())+2*bit(l.hasRoomOver(m))+
 			bit(!m.peer.Says(wire.FlagSaturated|wire.FlagCold)))
 		switch {
 		case busy && m.Replica == l.heir && (g.n.wal.Failing() || g.n.Starved()):
@@ -205,7 +205,7 @@ func (l *leader) leaveDisk() {
 	}
 	m := g.members.find(l.bestSuccessor())
 	// A full one refuses them, so even a slow disk is better. The group would sleep through that disk's recovery.
-	takesWrites := m != nil && (m.soundDisk() || n.space.Full() && m.roomy() && m.logging())
+	takesWrites := m != nil && (m.soundDisk() || l.hasRoomOver(m) && m.logging())
 	better := takesWrites && n.wal.OutdoneBy(m.peer.Says, m.peer.SyncedAt())
 	// One that is about to be demoted would hand the group straight back.
 	if !better || !g.wants(m.Node) && g.surplus() {
@@ -220,6 +220,21 @@ func (l *leader) leaveDisk() {
 	}
 	l.startTransfer(m.Replica)
 }
+
+// hasRoomOver reports whether a follower would take writes that this node's disk refuses. On full disks those are the
+// writes in place, such as a DELETE, if a majority has room for them without this one.
+func (l *leader) hasRoomOver(m *member) bool {
+	g := l.g
+	takesInPlace := func(m *member) bool {
+		return m.peer != nil && m.reachable() && space.RoomBehind(m.peer.Usage().Credit) >= g.n.limits.Reserve/16
+	}
+	if g.n.space.Level() == space.Exhausted && !g.config.System() && !g.members.any(followerIsRoomy) {
+		return takesInPlace(m) && g.members.quorum(takesInPlace)
+	}
+	return g.n.space.Full() && m.roomy()
+}
+
+func followerIsRoomy(m *member) bool { return m.peer != nil && !m.Learner && m.roomy() }
 
 // roomMustLast returns for how long a successor must have had room while this disk had none. The disks of a cell fill
 // together and are given room together, and whichever was last to fill or first to notice would get every leader.

@@ -268,3 +268,21 @@ func TestNodeRetiresAlthoughADirectoryCannotBeMoved(t *testing.T) {
 		})
 	}
 }
+
+// c has logged a write for whose checkpoint it then has no room, and misses the next.
+func TestDatabaseIsReadThoughItsFollowerCanNeitherCheckpointNorCatchUp(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.fileSize = 60 << 10
+		s.awaitSilence()
+		s.expect(s.finish(s.grow(s.a, s.db, 30<<10)), nil)
+		s.until("c to apply it", func() bool { return s.status(s.c).Applied == s.status(s.a).Applied })
+		s.c.fill(0)
+		s.run(2 * time.Second)
+		s.expect(s.finish(s.grow(s.a, s.db, 60<<10)), nil)
+		s.run(3 * time.Second)
+		s.b.crash(false)
+		s.restart(s.a)
+		s.awaitRead(s.a)
+		s.c.makeRoom()
+	})
+}

@@ -193,3 +193,16 @@ func TestAFullFollowerIsNotSparedForOneThatIsBehind(t *testing.T) {
 		})
 	})
 }
+
+func TestALeaderWithoutRoomForADeletionGivesWayToFullDisksThatHaveIt(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.leave(-s.limits.Reserve/8, s.a, s.b, s.c)
+		s.leave(-s.limits.Reserve*3/4, s.a)
+		s.insist("a goes on leading", func() { s.read(s.a) }, func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
+		for range 30 {
+			s.read(s.leaderOf(s.b, s.c))
+			s.run(time.Second)
+			s.check(!s.status(s.a).Leading, "a leads again")
+		}
+	})
+}

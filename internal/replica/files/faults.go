@@ -188,12 +188,20 @@ func (f *File) letGo() {
 }
 
 // Dispensable reports whether the replica could do without the entries that it has applied: they are
-// all in its synced file, which stays, or a majority with usable files has them.
-func (f *File) Dispensable() bool {
+// all in its synced file, which stays, or a majority with usable files has them. If the group has committed an entry
+// that the replica lacks, a majority of the others has had all before it. So it need not wait for a checkpoint that does not fit.
+func (f *File) Dispensable(lacksCommitted bool) bool {
 	if f.Unusable() {
 		return f.job == noJob && f.loss.kept >= f.log.Last()
 	}
-	return f.job == noJob && f.state == sound && !f.unpublished && !f.changedSinceBase() && !f.behind()
+	checkpointed := !f.changedSinceBase() && !f.behind()
+	return f.job == noJob && f.state == sound && !f.unpublished && (checkpointed || lacksCommitted && f.OutOfSpace())
+}
+
+// Lacks reports whether the replica's log is without a committed entry.
+func (f *File) Lacks(index, term uint64) bool {
+	have, _ := f.log.Term(index)
+	return index > f.log.Commit() && have != term
 }
 
 // Forgo takes a dispensable file out of use, like a damaged one, so that it needs no more room. If the
@@ -201,8 +209,7 @@ func (f *File) Dispensable() bool {
 // entries that an absent replica lacks, and so can still be copied. The replica must be suspended
 // until the log has been synced.
 func (f *File) Forgo(index, term uint64) {
-	have, _ := f.log.Term(index)
-	skips := index > f.log.Commit() && have != term
+	skips := f.Lacks(index, term)
 	if !skips && f.state == sound {
 		f.forgone = true
 		f.withdraw(damaged)
