@@ -15,7 +15,7 @@ const (
 	// cacheGeneration bounds each half of a cache. When the newer half is full the older is
 	// dropped, and its names are looked up again on their next use.
 	cacheGeneration = 1 << 16
-	// maxLookups bounds the lookups that run at once. Others queue, bounded by the calls that wait.
+	// maxLookups bounds the lookups that run at once for one cell. Others queue, bounded by the calls that wait.
 	// A node that has just started needs the routes of all busy databases at once, and a shard
 	// answers many in the time of one.
 	maxLookups = 512
@@ -118,9 +118,24 @@ func (r *Router) resolve(c *call) bool {
 type lookups struct {
 	byName  map[string]*lookup // polling, queued or running
 	polls   map[uint64]*poll   // by id
+	lanes   map[int]*lane      // by cell, so that one which is down holds up no other
+	workers sync.WaitGroup
+}
+
+type lane struct {
 	queue   []*lookup
 	running int
-	workers sync.WaitGroup
+}
+
+func (r *Router) laneOf(name string) *lane {
+	cell := 0
+	if r.cells.Home != nil {
+		cell = r.cells.Home(name)
+	}
+	if r.lookups.lanes[cell] == nil {
+		r.lookups.lanes[cell] = new(lane)
+	}
+	return r.lookups.lanes[cell]
 }
 
 // A lookup is one search for a name, by a poll and then in the directory, shared by all calls to that name.
@@ -136,7 +151,7 @@ type lookup struct {
 
 // refresh checks a route with the directory, while calls go on using it.
 func (r *Router) refresh(name string, p *place, now time.Duration) {
-	if now-p.refreshed >= refreshEvery && len(r.lookups.queue) < maxCalls {
+	if now-p.refreshed >= refreshEvery && len(r.laneOf(name).queue) < maxCalls {
 		p.refreshed = now
 		if l, isNew := r.lookupOf(name); isNew {
 			r.enqueue(l)
@@ -155,11 +170,11 @@ func (r *Router) lookupOf(name string) (l *lookup, isNew bool) {
 }
 
 func (r *Router) enqueue(l *lookup) {
-	ls := &r.lookups
-	ls.queue = append(ls.queue, l)
-	if ls.running < maxLookups && !r.closed {
-		ls.running++
-		ls.workers.Go(r.workOffLookups)
+	ln := r.laneOf(l.name)
+	ln.queue = append(ln.queue, l)
+	if ln.running < maxLookups && !r.closed {
+		ln.running++
+		r.lookups.workers.Go(func() { r.workOff(ln) })
 	}
 }
 
@@ -174,13 +189,12 @@ func (r *Router) outdateLookup(name string) {
 	}
 }
 
-func (r *Router) workOffLookups() {
-	ls := &r.lookups
+func (r *Router) workOff(ln *lane) {
 	r.mu.Lock()
 	defer r.unlock()
-	for len(ls.queue) > 0 && !r.closed {
-		l, directory := ls.queue[0], r.directory
-		ls.queue[0], ls.queue = nil, ls.queue[1:]
+	for len(ln.queue) > 0 && !r.closed {
+		l, directory := ln.queue[0], r.directory
+		ln.queue[0], ln.queue = nil, ln.queue[1:]
 		l.started = r.now()
 		r.unlock()
 
@@ -192,10 +206,10 @@ func (r *Router) workOffLookups() {
 		}
 
 		r.mu.Lock()
-		delete(ls.byName, l.name)
+		delete(r.lookups.byName, l.name)
 		r.lookedUp(l, route, err)
 	}
-	ls.running--
+	ln.running--
 }
 
 func (r *Router) lookedUp(l *lookup, route Route, err error) {
@@ -235,5 +249,7 @@ func (r *Router) expireLookups(now time.Duration) {
 			delete(ls.byName, name)
 		}
 	}
-	ls.queue = slices.DeleteFunc(ls.queue, func(l *lookup) bool { return ls.byName[l.name] != l })
+	for _, ln := range ls.lanes {
+		ln.queue = slices.DeleteFunc(ln.queue, func(l *lookup) bool { return ls.byName[l.name] != l })
+	}
 }

@@ -47,6 +47,8 @@ type Cells struct {
 	// Losses changes whenever an operator goes on without a disk, or without a majority of a system database.
 	Losses uint64
 	Of     func(name string) Cell
+	// Home returns the number of the cell whose shard of the directory has a name. It may be nil.
+	Home func(name string) int
 }
 
 // SetCells gives the Router the latest map. Until then it polls nobody, and refuses all polls.

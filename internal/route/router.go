@@ -167,7 +167,7 @@ func New(o Options) *Router {
 		mostHolding: cmp.Or(o.Connections/waitingShare, math.MaxInt),
 		firstID:     first, lastID: first, lastUnsure: map[string]uint64{},
 		lastTicket: receipts.ID{Origin: rand.Uint64()},
-		lookups:    lookups{byName: map[string]*lookup{}, polls: map[uint64]*poll{}},
+		lookups:    lookups{byName: map[string]*lookup{}, polls: map[uint64]*poll{}, lanes: map[int]*lane{}},
 		here:       map[uint64]*call{},
 		contacts:   map[string]*contact{},
 	}

@@ -559,3 +559,20 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestLookupsInACellThatIsDownHoldUpNoOthers(t *testing.T) {
+	simulate(t, func(w *world) {
+		home := func(name string) int { return min(len(name), len("db")+1) }
+		w.nodes["x"].SetCells(Cells{Home: home})
+		w.change(func() { w.lookupLag = time.Hour })
+		var waiting []outcome
+		for i := range 4 * maxLookups {
+			waiting = append(waiting, w.submit("x", fmt.Sprint("far", i), write))
+		}
+		w.change(func() { w.lookupLag = 0 })
+		w.submit("x", "db", write).is(database.OK)
+		for _, o := range waiting {
+			<-o.replies
+		}
+	})
+}

@@ -36,9 +36,10 @@ func (c *confirmations) add(grant Grant) {
 }
 
 // confirm is Confirm before a grant takes from a budget, unless it was confirmed lately. Otherwise
-// a revoked token could fill its database's share with calls that it never finishes sending.
+// a revoked token could fill its database's share with calls that it never finishes sending, and one with a
+// pattern could take a share for each name that it makes up.
 func (g *Controller) confirm(grant Grant) *Problem {
-	if grant.epoch == 0 || g.revocations.Judge(grant.token) == nil && g.confirmed.has(grant) {
+	if !grant.isTenants() || g.revocations.Judge(grant.token) == nil && g.confirmed.has(grant) {
 		return nil
 	}
 	return g.Confirm(grant)
@@ -47,7 +48,7 @@ func (g *Controller) confirm(grant Grant) *Problem {
 // Confirm asks the leader about a grant. A leader that cannot answer counts as consent, since every
 // call is checked again.
 func (g *Controller) Confirm(grant Grant) *Problem {
-	if grant.epoch == 0 {
+	if !grant.isTenants() {
 		return nil
 	}
 	if x, reply := g.askLeader(grant); reply.Status == database.Unauthorized || reply.Status == database.NoGroup {
@@ -96,3 +97,6 @@ func (g *Controller) Standing(opener Grant, renewed *atomic.Pointer[Grant]) func
 		return nil
 	}
 }
+
+// isTenants reports whether the grant is an application's, and not an operator's.
+func (g Grant) isTenants() bool { return g.epoch != 0 || g.service }

@@ -20,7 +20,7 @@ func lossesOf(t *topology.Topology) uint64 {
 // or while the name's shard is being split or has a replica elsewhere. route/poll.go says why.
 func cellsOf(t *topology.Topology, losses uint64) route.Cells {
 	whole := sync.OnceValue(func() map[int]route.Cell { return wholeCells(t, losses) })
-	return route.Cells{Losses: losses, Of: func(name string) route.Cell {
+	return route.Cells{Losses: losses, Home: t.HomeOf, Of: func(name string) route.Cell {
 		if !t.Allows(format.Fourth) {
 			return route.Cell{}
 		}

@@ -51,6 +51,14 @@ func Hash(name string) uint64 { return xxh3.HashString(name) % hashes }
 // ShardFor returns the shard that holds a name.
 func (t *Topology) ShardFor(name string) Shard { return t.shardAt(Hash(name)) }
 
+// HomeOf returns the cell that has a name's shard, or zero before there are any.
+func (t *Topology) HomeOf(name string) int {
+	if len(t.Shards) == 0 {
+		return 0
+	}
+	return t.ShardFor(name).Cell
+}
+
 func (t *Topology) shardAt(h uint64) Shard {
 	return t.Shards[sort.Search(len(t.Shards), func(i int) bool { return h < t.Shards[i].To })]
 }
