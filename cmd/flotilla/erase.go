@@ -8,8 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/flotilla-db/flotilla/internal/client"
-	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 )
 
@@ -24,10 +22,8 @@ nothing is left there. It then lists what it has not erased, such as the nodes' 
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
 			name := args[0]
-			db, err := r.Identify(ctx, name)
-			if client.NotFound(err) {
-				db = cluster.Ref{Name: name, ID: 1} // which spares one that is created meanwhile
-			} else if err != nil {
+			db, err := r.IdentifyName(ctx, name) // which spares one that is created later
+			if err != nil {
 				return err
 			}
 			if !yes {

@@ -19,10 +19,12 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/exports"
 	"github.com/flotilla-db/flotilla/internal/exports/dump"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/salvage"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // An importer is one run of db import.
@@ -239,11 +241,13 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 	return copySummary{Present: 1}, im.restoreSuspension(ctx, name, source)
 }
 
-// matches allows for the record that --applied-through has added.
+// matches allows for the feeds of both clusters, and for the record that --applied-through has added.
 func (im *importer) matches(ctx context.Context, name string, source *exports.Source) (bool, error) {
 	snapshot := im.snapshot(ctx, cluster.Ref{Name: name})
-	if same, err := source.Matches(ctx, snapshot); same || err != nil || im.appliedThrough == "" {
+	if same, err := source.Matches(ctx, snapshot); same || err != nil {
 		return same, err
+	} else if im.appliedThrough == "" {
+		return source.MatchesInContents(ctx, snapshot, door.Stays)
 	}
 	applied, err := im.AppliedMigrations(ctx, name)
 	marks := make([]migrate.Mark, len(applied))
@@ -253,7 +257,7 @@ func (im *importer) matches(ctx context.Context, name string, source *exports.So
 	if said, unknown := migrate.Through(marks, im.appliedThrough); err != nil || unknown != nil || len(said) != len(marks) {
 		return false, err
 	}
-	return source.MatchesInContents(ctx, snapshot)
+	return source.MatchesInContents(ctx, snapshot, sqlite.IsReserved)
 }
 
 func (im *importer) importAll(ctx context.Context, dir string) error {

@@ -17,8 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/database"
-	"github.com/flotilla-db/flotilla/internal/database/feed"
-	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/exports"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -79,7 +78,7 @@ Exits with 3 if a database is missing or ends before a gap; --json gives the poi
 	cmd.Flags().StringVar(&q.LostAt, "lost-at", "", "exit 3 if the backup ends over a minute before this `time`, until which its cluster ran")
 	// Spares applications new tokens, and is off because a revocation after `backup stop` or a move would be undone.
 	// Give it if there was none. It has no gain to measure. See journal/bugs/closed-former-bucket-warns-on-every-revocation.md.
-	cmd.Flags().BoolVar(&q.KeepTokens, "keep-tokens", false, "say that nothing was revoked or suspended after the cluster left this archive")
+	cmd.Flags().BoolVar(&q.KeepTokens, "keep-tokens", false, "say that nothing was revoked, suspended, held or withdrawn after the cluster left this archive")
 	return cmd
 }
 
@@ -201,11 +200,11 @@ func exportState(ctx context.Context, a *backup.Archive, name string, at backup.
 	if err != nil {
 		return mark, err
 	}
-	return h.Mark(reached), writeExport(ctx, f, dir, w)
+	return h.Mark(reached), writeExport(ctx, name, f, dir, w)
 }
 
 // writeExport gives what `db export` would: a file with nothing of its deleted rows, and with a checksum.
-func writeExport(ctx context.Context, f disk.File, tempDir string, w io.Writer) error {
+func writeExport(ctx context.Context, name string, f disk.File, tempDir string, w io.Writer) error {
 	size, err := f.Size()
 	if err != nil {
 		return err
@@ -214,7 +213,7 @@ func writeExport(ctx context.Context, f disk.File, tempDir string, w io.Writer) 
 	if size == 0 { // it was never written
 		source = bytes.NewReader(sqlite.EmptyDatabase())
 	}
-	clean, err := sqlite.Export(ctx, source, database.FileOptions(tempDir), keys.EraseResults, feed.Drop)
+	clean, err := sqlite.Export(ctx, source, database.FileOptions(tempDir), door.Export(name))
 	if err != nil {
 		return err
 	}

@@ -68,8 +68,13 @@ func (b backups) addTo(endpoints map[string]Endpoint) {
 
 // saveAccess is for requests that take access away.
 func (b backups) saveAccess(r *http.Request) error {
+	return b.saveRestriction(r, r.PathValue("database"))
+}
+
+// saveRestriction has a database's settings saved, or with no name the cluster's, and marks the archives that lack them.
+func (b backups) saveRestriction(r *http.Request, name string) error {
 	unmarked := b.OutdateFormer(r.Context())
-	return cmp.Or(b.save(r, r.PathValue("database")), unmarked)
+	return cmp.Or(b.save(r, name), unmarked)
 }
 
 func (b backups) save(r *http.Request, name string) error {
@@ -85,14 +90,14 @@ func (b backups) saveCatalog(pattern string, serve Endpoint) Endpoint {
 	if b.Backup == nil {
 		return serve
 	}
-	save := func(r *http.Request) error { return b.save(r, "") }
+	save := func(r *http.Request) error { return b.saveRestriction(r, "") }
 	switch pattern {
 	case "DELETE /v1/migrations/{name}", "POST /v1/migrations/retire":
 		return mustSave(serve, save)
 	case "PUT /v1/databases/{database}/hold":
 		return mustSave(b.repeatable(serve, migrate.ErrHeldSince), save)
 	case "POST /v1/migrations/{name}/resume", "DELETE /v1/databases/{database}/hold":
-		return warnUnlessSaved(serve, save)
+		return warnUnlessSaved(serve, func(r *http.Request) error { return b.save(r, "") })
 	}
 	return serve
 }

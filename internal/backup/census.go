@@ -18,12 +18,13 @@ type Census struct {
 	Names    []string
 	Nameless int
 
-	archive Catalog
-	at      At
-	packs   *PackView
-	erased  map[uint64]bool
-	ends    map[uint64]End
-	listed  map[digest]Database
+	archive    Catalog
+	at         At
+	packs      *PackView
+	erased     map[uint64]bool
+	ends       map[uint64]End
+	listed     map[digest]Database
+	knownPasts map[uint64]bool
 }
 
 // InForce returns the databases that some lists have, in the order of [Archive.Lists].
@@ -37,6 +38,16 @@ func InForce(lists []*List) (all []Listed) {
 		}
 	}
 	return all
+}
+
+// knownPasts returns the groups that some lists show to have had no other tool's migrations.
+func knownPasts(lists []*List) map[uint64]bool {
+	known := map[uint64]bool{}
+	byFirstRelease := slices.ContainsFunc(lists, func(l *List) bool { return len(l.Databases) > 0 && l.Deletions == nil })
+	for _, db := range InForce(lists) {
+		known[db.Group] = !db.PastUnknown && !byFirstRelease
+	}
+	return known
 }
 
 func (a Catalog) listed(lists []*List) map[digest]Database {
@@ -62,7 +73,7 @@ func (a Catalog) names(ctx context.Context) (map[digest]bool, error) {
 // Census is of a time, or of the end if that is zero, given the lists of that time. A list is saved later than what it
 // tells of, so it only shows that a database had begun. It leaves some names out.
 func (a Catalog) Census(ctx context.Context, lists []*List, by time.Time, packs *PackView, except ...string) (*Census, error) {
-	c := &Census{archive: a, at: At{Time: by}, packs: packs, listed: a.listed(lists)}
+	c := &Census{archive: a, at: At{Time: by}, packs: packs, listed: a.listed(lists), knownPasts: knownPasts(lists)}
 	names, err := a.names(ctx)
 	if err == nil {
 		c.erased, err = a.Erased(ctx)
@@ -107,6 +118,8 @@ type Holding struct {
 	Name string
 	// Listed is the group that the lists of that time have for it, or zero.
 	Listed uint64
+	// PastKnown is their word that no other tool has migrated it. Lists lag behind their databases.
+	PastKnown bool
 	// Lives are the one that had it, and all since. There is none if that may be one which was not saved by then.
 	Lives []*Life
 	// Gap says why there is none, or else that the first may lack writes. It is nil if neither is so.
@@ -146,7 +159,8 @@ func (c *Census) find(ctx context.Context, d digest, name string) (*Holding, err
 	}
 	i, gap := holder(lives, c.at)
 	l, last := lives[i], i+1 == len(lives)
-	h := &Holding{l.Name, listed, lives[i:], gap}
+	h := &Holding{Name: l.Name, Listed: listed, Lives: lives[i:], Gap: gap}
+	h.PastKnown = c.knownPasts[listed] && (l.Group == listed || l.Settings.Origin.Group == listed)
 	// An end without a reason may be a rescue's too, for as long as no list has followed it.
 	rescued := !last && lives[i+1].Succeeds(l) || last && (l.Ending == Rescued || l.Ending == "" && l.Group == listed)
 	switch {

@@ -66,10 +66,9 @@ func (h *History) Lacks(at At) *Gap {
 	return gap
 }
 
-// Passes reports whether the history goes on past a state, so that no upload can still change that.
+// Passes reports whether the history goes on to a state or past it, so that no upload can still change that.
 func (h *History) Passes(at At) bool {
-	newest := h.Newest()
-	return at.Bookmark.Group != 0 && at.within(newest) || !at.includes(newest)
+	return at.within(h.Newest())
 }
 
 // Unsaved returns the gap after the end of a history whose database may have had later writes.

@@ -68,8 +68,27 @@ func (a Catalog) PartedFrom(ctx context.Context, other *Archive) (bool, error) {
 	return slices.ContainsFunc(marks, func(mark store.Item) bool { return mark.Name == name }), err
 }
 
-// Outdate records that a cluster has ceased to save to the archive, which so misses its revocations.
-func (a Catalog) Outdate(ctx context.Context, inConflict bool) error {
+// Outdate records that a cluster has ceased to save to an archive, which so misses its restrictions. Only the mark's
+// name is ever read, so it needs no secret that opens the archive. One that has been deleted gets none.
+func Outdate(ctx context.Context, at store.Location, secret *auth.Secret, inConflict bool) error {
+	a, err := Open(ctx, at, secret)
+	if errors.Is(err, ErrKey) {
+		a = &Archive{key: outerKey(secret)}
+		var items []store.Item
+		if a.store, err = at.Open(); err == nil {
+			items, err = a.store.List(ctx, "")
+		}
+		if len(items) == 0 {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return a.Catalog().outdate(ctx, inConflict)
+}
+
+func (a Catalog) outdate(ctx context.Context, inConflict bool) error {
 	key := outdated + random(4)
 	if inConflict {
 		view, err := a.listAllPacks(ctx)

@@ -18,7 +18,7 @@ func TestOnlyALaterPackVoidsTheMarkOfAClusterThatLeftInConflict(t *testing.T) {
 	}
 	p := Pack{Node: "n", Run: "0000000a", Seq: 1, Time: time.Now().Add(time.Hour).UnixMicro()}
 	outdatedAfter(p)
-	if must(t, a.Outdate(ctx, true)); !outdatedAfter(p) {
+	if must(t, a.outdate(ctx, true)); !outdatedAfter(p) {
 		t.Error("a pack that is only copied voids it")
 	}
 	if p.Seq, p.Time = 2, p.Time+1; outdatedAfter(p) {

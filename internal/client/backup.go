@@ -120,6 +120,12 @@ func (c *Client) Erase(ctx context.Context, db cluster.Ref) (bool, error) {
 	return answer.Erased, err
 }
 
+// IdentifyName is Identify for a name that may be free.
+func (c *Client) IdentifyName(ctx context.Context, name string) (db cluster.Ref, err error) {
+	err = c.call(ctx, http.MethodGet, databasePath(name)+"/id", nil, &db)
+	return db, err
+}
+
 // Deleted returns the databases that can be undeleted.
 func (c *Client) Deleted(ctx context.Context) ([]backup.End, error) {
 	var list struct{ Databases []backup.End }

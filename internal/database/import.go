@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/database/scheduler"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -204,7 +204,7 @@ func asSystem(file sqlite.File, o sqlite.Options, limit time.Duration,
 	return cmp.Or(conn.Fault(), err)
 }
 
-// checkReserved keeps Flotilla's own tables in a file that it exported, and refuses whatever would
+// checkReserved keeps those of Flotilla's own tables that may pass the door, and refuses whatever would
 // meddle with them.
 func checkReserved(conn *sqlite.Conn) error {
 	objects, err := conn.Schema().Objects()
@@ -223,7 +223,7 @@ func checkReserved(conn *sqlite.Conn) error {
 			return &ImportError{"its idempotency keys are not Flotilla's; empty " + o.Name}
 		}
 	}
-	return feed.Drop(conn)
+	return door.Leave(conn)
 }
 
 func permitted(o schema.Object) bool {

@@ -14,9 +14,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// MatchesInContents is Matches for the schema and the rows, less Flotilla's own tables, to which an import may have added.
+// MatchesInContents is Matches for the schema and the rows, less the tables that it is told to leave out.
 // It needs room for the snapshot in the temporary directory.
-func (s *Source) MatchesInContents(ctx context.Context, snapshot Snapshot) (bool, error) {
+func (s *Source) MatchesInContents(ctx context.Context, snapshot Snapshot, leaveOut func(table string) bool) (bool, error) {
 	file, err := s.export(ctx)
 	if err != nil {
 		return false, err
@@ -34,25 +34,26 @@ func (s *Source) MatchesInContents(ctx context.Context, snapshot Snapshot) (bool
 	if err != nil {
 		return false, err
 	}
-	ours, ourErr := sumContents(ctx, file)
-	theirs, err := sumContents(ctx, io.NewSectionReader(temp, 0, size))
+	ours, ourErr := sumContents(ctx, file, leaveOut)
+	theirs, err := sumContents(ctx, io.NewSectionReader(temp, 0, size), leaveOut)
 	return ours == theirs, cmp.Or(ourErr, err)
 }
 
-func sumContents(ctx context.Context, file sqlite.Source) (string, error) {
+func sumContents(ctx context.Context, file sqlite.Source, leaveOut func(string) bool) (string, error) {
 	conn, err := sqlite.Open(file, database.FileOptions(""))
 	if err != nil {
 		return "", err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Interrupt)()
+	conn.SetAccess(sqlite.System)
 	db, sum := conn.Schema(), sha256.New()
 	objects, err := db.Objects()
 	for _, pragma := range []string{"user_version", "application_id", "encoding"} {
 		err = cmp.Or(err, db.Query("PRAGMA "+pragma, func(row result.Row) { fmt.Fprintln(sum, row.Column(0)) }))
 	}
 	for _, o := range objects {
-		if err != nil || sqltext.IsReserved(o.Table) {
+		if err != nil || leaveOut(o.Table) {
 			continue
 		}
 		if fmt.Fprintf(sum, "%q%q", o.Name, o.SQL); o.Type != "table" || o.Module() != "" {

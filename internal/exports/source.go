@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
@@ -135,7 +136,7 @@ func (s *Source) export(ctx context.Context) (sqlite.Exported, error) {
 	if err != nil {
 		return sqlite.Exported{}, err
 	}
-	return sqlite.Export(ctx, io.NewSectionReader(s, 0, size), database.FileOptions(""))
+	return sqlite.Export(ctx, io.NewSectionReader(s, 0, size), database.FileOptions(""), door.Leave)
 }
 
 // Matches reports whether a snapshot is what importing and exporting the file gives.

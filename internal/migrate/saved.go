@@ -88,56 +88,99 @@ func (m *Migrator) readSaved(ctx context.Context) (saved savedCatalog, _ error) 
 	return saved, nil
 }
 
-// toInstall returns a saved catalog, and the migrations that the cluster has already, as from an earlier try. It refuses
-// if those are not the first of the saved ones. A withdrawal is for good, so it takes those of some later catalogs too.
-func (m *Migrator) toInstall(ctx context.Context, text json.RawMessage, later []json.RawMessage) (
-	saved savedCatalog, own []savedMigration, _ error) {
-	if err := json.Unmarshal(text, &saved); err != nil {
-		return saved, nil, fmt.Errorf("%w: the saved migrations cannot be read: %v", cluster.ErrRefused, err)
+// An installation is what a recovery takes from the catalog of its time, given those that were saved later.
+type installation struct {
+	// inForce are the migrations of that time which none of the catalogs has withdrawn.
+	inForce []savedMigration
+	// withdrawn and held are the names that any of them has so.
+	withdrawn, held []string
+}
+
+func installationOf(text json.RawMessage, later []json.RawMessage) (in installation, _ error) {
+	catalogs := make([]savedCatalog, 1+len(later))
+	if err := json.Unmarshal(text, &catalogs[0]); err != nil && text != nil {
+		return in, fmt.Errorf("%w: the saved migrations cannot be read: %v", cluster.ErrRefused, err)
 	}
-	ended := withdrawnIn(later)
-	for i, s := range saved.Migrations {
-		if ended[s.Name] {
-			saved.Migrations[i].Stage = withdrawn
+	for i, text := range later {
+		json.Unmarshal(text, &catalogs[1+i]) // a recovery reports one that is lost
+	}
+	for _, c := range catalogs {
+		in.held = append(in.held, c.Held...)
+		for _, s := range c.Migrations {
+			if s.Stage == withdrawn && !slices.Contains(in.withdrawn, s.Name) {
+				in.withdrawn = append(in.withdrawn, s.Name)
+			}
 		}
 	}
+	in.inForce = slices.DeleteFunc(catalogs[0].Migrations, in.withdraws)
+	return in, nil
+}
+
+func (in installation) withdraws(s savedMigration) bool { return slices.Contains(in.withdrawn, s.Name) }
+
+// withdrawAll makes an installation's withdrawals, and returns what the cluster has already of its other migrations, as from
+// an earlier try. It refuses, and changes nothing, if its own are not the first of those.
+func (m *Migrator) withdrawAll(ctx context.Context, in installation) (own []savedMigration, _ error) {
+	toRetire := slices.Clone(in.withdrawn)
+	var toWithdraw []string
 	has, err := m.readSaved(ctx)
 	if err != nil {
-		return saved, nil, err
+		return nil, err
 	}
 	c, err := m.store.read(ctx)
 	if err != nil {
-		return saved, nil, err
+		return nil, err
 	}
-	own = has.Migrations[:min(len(has.Migrations), len(saved.Migrations))]
-	for i, s := range saved.Migrations[:len(own)] {
+	for _, s := range has.Migrations {
+		toRetire = slices.DeleteFunc(toRetire, func(name string) bool { return name == s.Name })
+		wanted := slices.ContainsFunc(in.inForce, func(saved savedMigration) bool { return saved.Name == s.Name })
+		if in.withdraws(s) && s.Stage != withdrawn {
+			toWithdraw = append(toWithdraw, s.Name)
+		} else if wanted || s.Stage != withdrawn {
+			own = append(own, s)
+		}
+	}
+	own = own[:min(len(own), len(in.inForce))]
+	for i, s := range in.inForce[:len(own)] {
 		other := fmt.Sprintf("%q", s.Name)
 		if j := c.index(s.Name); own[i].Name == s.Name {
-			if other = "a correction of it"; j < 0 || s.Stage == withdrawn || c.history[j].is(stored(s.Name, s.SQL).checksum) {
+			if other = "a correction of it"; j < 0 || c.history[j].is(stored(s.Name, s.SQL).checksum) {
 				continue
 			}
 		}
-		return saved, nil, fmt.Errorf("%w: this cluster has migration %q where the backup has %s; recover "+
+		return nil, fmt.Errorf("%w: this cluster has migration %q where the backup has %s; recover "+
 			"into a cluster with no migrations", cluster.ErrRefused, own[i].Name, other)
 	}
-	return saved, own, nil
-}
-
-// InstallRestrictions comes before any database is recovered. It adds the holds that Save has returned, and withdraws
-// what the cluster has of the migrations that this or a later result has withdrawn. It may be repeated.
-func (m *Migrator) InstallRestrictions(ctx context.Context, text json.RawMessage, later ...json.RawMessage) error {
-	saved, own, err := m.toInstall(ctx, text, later)
-	for i, has := range own {
-		if err == nil && has.Stage != withdrawn && saved.Migrations[i].Stage == withdrawn {
-			err = m.Withdraw(ctx, has.Name)
+	for _, name := range toWithdraw {
+		if err := m.Withdraw(ctx, name); err != nil {
+			return nil, err
 		}
 	}
-	if err != nil || len(saved.Held) == 0 {
+	for names := range slices.Chunk(toRetire, MaxRetired) {
+		if err := m.Retire(ctx, Retirement{names}); err != nil {
+			return nil, err
+		}
+	}
+	return own, nil
+}
+
+// InstallRestrictions comes before any database is recovered. It makes the holds and withdrawals that any of some
+// results of Save has. The first is that of the recovery's time, or nil if that is lost. It may be repeated.
+func (m *Migrator) InstallRestrictions(ctx context.Context, text json.RawMessage, later ...json.RawMessage) error {
+	in, err := installationOf(text, later)
+	if err != nil {
 		return err
 	}
-	exists, entries := map[string]bool{}, m.cluster.Directory().GetMany(ctx, saved.Held)
-	for _, name := range saved.Held {
-		exists[name] = entries[name].State == directory.Live
+	own, err := m.withdrawAll(ctx, in)
+	if err != nil || len(in.held) == 0 {
+		return err
+	}
+	exists, entries := map[string]bool{}, m.cluster.Directory().GetMany(ctx, in.held)
+	for _, name := range in.held {
+		e, answered := entries[name]
+		if exists[name] = e.State == directory.Live; !answered {
+			return fmt.Errorf("%w: the directory does not answer for %q, which was held", cluster.ErrNotApplied, name)
+		}
 	}
 	names, _ := json.Marshal(exists)
 	// A database that has been recovered and then released here stays so.
@@ -151,19 +194,23 @@ func (m *Migrator) InstallRestrictions(ctx context.Context, text json.RawMessage
 	return err
 }
 
-// InstallMigrations adds the migrations that Save has returned, each at its stage. It takes the same later results as
-// InstallRestrictions, and may be repeated.
+// InstallMigrations follows InstallRestrictions, with the same results of Save. It adds the migrations that are in force,
+// each at its stage, and may be repeated.
 func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage, later ...json.RawMessage) error {
-	saved, own, err := m.toInstall(ctx, text, later)
+	in, err := installationOf(text, later)
+	if err != nil {
+		return err
+	}
+	own, err := m.withdrawAll(ctx, in)
 	for i, has := range own {
-		if err == nil && (has.Stage == onTrial || has.Stage == paused) && saved.Migrations[i].Stage == released {
+		if err == nil && (has.Stage == onTrial || has.Stage == paused) && in.inForce[i].Stage == released {
 			err = m.store.restage(ctx, has.ID, has.Stage, released)
 		}
 	}
-	if err != nil || len(saved.Migrations) == 0 {
+	if err != nil || len(in.inForce) == 0 {
 		return err
 	}
-	for _, s := range saved.Migrations[len(own):] {
+	for _, s := range in.inForce[len(own):] {
 		const id = `(SELECT id FROM migrations WHERE name = ?1)`
 		_, err := m.store.write(ctx,
 			hrana.SQL(`INSERT OR IGNORE INTO migrations (id, name, stage, sql)
@@ -176,19 +223,6 @@ func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage, 
 		}
 	}
 	return m.store.updateCopies(ctx, "")
-}
-
-// withdrawnIn returns the names of the migrations that any of some saved catalogs has withdrawn.
-func withdrawnIn(catalogs []json.RawMessage) map[string]bool {
-	names := map[string]bool{}
-	for _, text := range catalogs {
-		var saved savedCatalog
-		json.Unmarshal(text, &saved) // a recovery reports one that is lost
-		for _, s := range saved.Migrations {
-			names[s.Name] = names[s.Name] || s.Stage == withdrawn
-		}
-	}
-	return names
 }
 
 // Pending returns the migrations that a file, which has been a database, would or might get under a name.

@@ -118,7 +118,7 @@ func TestADryRunCountsAWriteThatWaitedForTheMigration(t *testing.T) {
 
 func TestARestoreSaysThatIDsReturn(t *testing.T) {
 	t.Parallel()
-	const said = "(AUTOINCREMENT and rowids) from after that state will be given out again"
+	const said = "rowids from after that state will be given out again"
 	s := newSite(t, 1)
 	s.create("acme")
 	s.start()

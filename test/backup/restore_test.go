@@ -18,12 +18,14 @@ import (
 )
 
 // keyed adds a row to acme under an idempotency key.
-func (s *site) keyed(key string, more ...string) error {
+func (s *site) keyed(key string, more ...string) error { return s.keyedAt("acme", key, more...) }
+
+func (s *site) keyedAt(name, key string, more ...string) error {
 	client := s.node().Client
 	client.Key = key
 	var err error
 	s.Eventually("the call is taken", func() error {
-		if _, err = client.Exec("acme", append(more, insert)...); harness.Code(err) == "NOT_APPLIED" { // as on a starved machine
+		if _, err = client.Exec(name, append(more, insert)...); harness.Code(err) == "NOT_APPLIED" { // as on a starved machine
 			return err
 		}
 		return nil

@@ -77,3 +77,19 @@ func TestADryRunCountsTheWritesBeforeAnUndelete(t *testing.T) {
 		t.Errorf("it counts %d of %d", answer.Batches, writes)
 	}
 }
+
+func TestTheRepeatOfARestoreThatUndeletedChangesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	before := now()
+	s.exec("acme", insert, insert)
+	s.must(s.node().Delete("acme"))
+	s.want(0, "Undeleted", "db restore acme --at", before)
+	s.exec("acme", insert)
+	s.want(0, "already", "db restore acme --at", before)
+	s.wantRows("acme", 1)
+	s.want(0, "Restored", "db restore acme --again --at", before)
+	s.wantRows("acme", 0)
+}

@@ -24,6 +24,14 @@ type Claim struct {
 	Origin uint64
 	// Tombstone is set if a replica has applied its deletion.
 	Tombstone *membership.Config
+	// PastKnown is the backup's word that no other tool has migrated it. No replica can tell.
+	PastKnown bool
+}
+
+// pastIsKnown is given the survivor's row of its name.
+func (c Claim) pastIsKnown(row Entry) bool {
+	goesOn := row.State == Live && row.Group == c.Origin
+	return c.PastKnown || goesOn && !row.Schema.PastUnknown()
 }
 
 // later orders the groups of one name. Those without serials each began above the last one's NotBefore.
@@ -113,7 +121,7 @@ func (dr *Draft) Complete(ctx context.Context, listed []Entry, claims []Claim, d
 	for name, c := range latest {
 		row := rows[name]
 		if !ended[c.Group].Deleted && dr.horizon.missed(c, row) {
-			writes = append(writes, list(c.Entry))
+			writes = append(writes, list(c.Entry, c.pastIsKnown(row)))
 		}
 	}
 	for _, c := range claims {
@@ -137,10 +145,14 @@ func (dr *Draft) Complete(ctx context.Context, listed []Entry, claims []Claim, d
 	return nil
 }
 
-func list(e Entry) hrana.Statement {
-	return hrana.SQL(`INSERT INTO databases (name, hash, id, state, nodes, nodes_at, owner)
-		VALUES (?1, ?2, ?3, 2, ?4, ?5, '')
+func list(e Entry, pastKnown bool) hrana.Statement {
+	migrated := PastUnknown
+	if pastKnown {
+		migrated = 0
+	}
+	return hrana.SQL(`INSERT INTO databases (name, hash, id, state, nodes, nodes_at, owner, migrated)
+		VALUES (?1, ?2, ?3, 2, ?4, ?5, '', ?6)
 		ON CONFLICT DO UPDATE SET id = ?3, state = 2, nodes = ?4, nodes_at = ?5, owner = '',
-			migrated = 0, refused = 0, refusal = '', rescues = 0`,
-		e.Name, topology.Hash(e.Name), e.Group, strings.Join(e.Nodes, " "), e.NodesAt)
+			migrated = ?6, refused = 0, refusal = '', rescues = 0`,
+		e.Name, topology.Hash(e.Name), e.Group, strings.Join(e.Nodes, " "), e.NodesAt, migrated)
 }

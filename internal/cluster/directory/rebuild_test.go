@@ -120,3 +120,25 @@ func TestSerialsAndTermsOutliveASplit(t *testing.T) {
 		t.Error("they outlive their group")
 	}
 }
+
+func TestARebuiltShardDoubtsThePastOfWhatItsSurvivorMissed(t *testing.T) {
+	vouched, successor := claim("x", 3, 1<<20, 1), claim("x", 3, 1<<20, 1)
+	vouched.PastKnown, successor.Origin = true, 1
+	for what, c := range map[string]struct {
+		claim             Claim
+		imported, unknown bool
+	}{
+		"a later database":              {claim: claim("x", 3, 1<<20, 1), unknown: true},
+		"one that the backup knows":     {claim: vouched},
+		"a successor":                   {claim: successor},
+		"the successor of one imported": {claim: successor, imported: true, unknown: true},
+	} {
+		n := start(t)
+		if n.create("x", 1); c.imported {
+			must(0, n.NotePastUnknownOf(t.Context(), "x", 1))
+		}
+		if e := n.rebuild("x", []Claim{c.claim}); e.Group != 3 || e.Schema.PastUnknown() != c.unknown {
+			t.Errorf("%s is listed as %+v", what, e)
+		}
+	}
+}

@@ -22,7 +22,7 @@ type Request struct {
 	At string `json:"at"`
 	// LostAt, unless empty, is a time until which the archive's cluster is known to have run.
 	LostAt string `json:"lost_at,omitempty"`
-	// KeepTokens is the operator's word that no access was taken away after the cluster had left the archive.
+	// KeepTokens is the operator's word that nothing was restricted after the cluster had left the archive.
 	KeepTokens bool `json:"keep_tokens,omitempty"`
 }
 

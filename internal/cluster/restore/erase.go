@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
@@ -21,8 +23,8 @@ var NotErased = []string{
 	"old versions of objects, and unfinished uploads that the store does not list",
 }
 
-// Erase deletes a database, unless it has been, and removes all databases of its name from the archive. It returns how
-// many packs and uploads still have some of it, which go by themselves. It is to be repeated until that is none.
+// Erase deletes a database, unless it has been, and removes it and all earlier ones of its name from the archive. It returns
+// how many packs and uploads still have some of it, which go by themselves. It is to be repeated until that is none.
 func (b *Backup) Erase(ctx context.Context, db tenants.Ref) (left int, _ error) {
 	a, err := b.openToChange(ctx)
 	if err != nil {
@@ -32,7 +34,7 @@ func (b *Backup) Erase(ctx context.Context, db tenants.Ref) (left int, _ error) 
 	if missing != nil && !errors.Is(missing, outcome.ErrNotFound) {
 		return 0, missing
 	}
-	switch left, err = b.eraseSaved(ctx, a, db.Name); {
+	switch left, err = b.eraseSaved(ctx, a, db); {
 	case errors.Is(err, backup.ErrNoDatabase):
 		return 0, missing
 	case err != nil:
@@ -41,17 +43,56 @@ func (b *Backup) Erase(ctx context.Context, db tenants.Ref) (left int, _ error) 
 	case left > 0:
 		b.tellAll(ctx, callTidy) // or else they do at their next look
 	}
-	return left, nil
+	return left, b.checkStillFree(ctx, db.Name)
 }
 
-func (b *Backup) eraseSaved(ctx context.Context, a *reader, name string) (left int, _ error) {
+// checkStillFree follows the marks. See [Backup.noteRevival].
+func (b *Backup) checkStillFree(ctx context.Context, name string) error {
+	switch e, err := b.entry(ctx, name); {
+	case err != nil:
+		return fmt.Errorf("%w: repeat the request: %v", outcome.ErrUnknown, err)
+	case e.State != directory.Gone:
+		return fmt.Errorf("%w: %q has been created again meanwhile, perhaps by an undelete; look at that database, "+
+			"and erase it too if it has the same data", outcome.ErrRefused, name)
+	}
+	return nil
+}
+
+// anyPastID is what release 0.2's command gives for a free name. No name has had it once it has been used.
+const anyPastID = 1
+
+// meant returns which groups a request with an id may erase, given the name's past lives and then its present id.
+// The repeat of one whose id is no longer known only finishes what that has marked.
+func meant(id uint64, past []directory.PastLife, now uint64) func(group uint64) bool {
+	place := func(group uint64) int {
+		return slices.IndexFunc(past, func(life directory.PastLife) bool { return life.Group == group })
+	}
+	return func(group uint64) bool {
+		switch i := place(group); {
+		case id == 0, id == anyPastID, id == now:
+			return true
+		case place(id) >= 0:
+			return i <= place(id)
+		default:
+			return i >= 0 && past[i].Mark == directory.Erased
+		}
+	}
+}
+
+func (b *Backup) eraseSaved(ctx context.Context, a *reader, db tenants.Ref) (left int, _ error) {
+	name := db.Name
 	past, err := b.pastLives(ctx, name)
 	if err != nil {
 		return 0, err
 	}
+	now, err := b.entry(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	isMeant := meant(db.ID, past, now.ID())
 	var groups []uint64 // the archive may have nothing of these yet
 	for _, life := range past {
-		if life.Tombstone != nil {
+		if life.Tombstone != nil && isMeant(life.Group) {
 			groups = append(groups, life.Group)
 		}
 	}
@@ -67,7 +108,16 @@ func (b *Backup) eraseSaved(ctx context.Context, a *reader, name string) (left i
 	if err != nil {
 		return 0, err
 	}
-	if groups, err = a.MarkErased(ctx, name, groups, view, b.Ended); err != nil {
+	groups, err = a.MarkErased(ctx, name, groups, view, func(ctx context.Context, saved backup.Database) (bool, error) {
+		if ended, err := b.Ended(ctx, saved); !ended {
+			return false, err
+		}
+		since, err := b.pastLives(ctx, name) // it may have come and gone meanwhile
+		isIt := func(life directory.PastLife) bool { return life.Group == saved.Group }
+		later := slices.ContainsFunc(since, isIt) && !slices.ContainsFunc(past, isIt)
+		return err == nil && !later && isMeant(saved.Group), err
+	})
+	if err != nil {
 		return 0, err
 	}
 	busy, failures := askAll(ctx, b, callForget, groups, env.Patience)

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -127,6 +130,11 @@ func (b *Backup) forkPresent(ctx context.Context, source string, c Copy) (Restor
 		if export.Close(); err != nil {
 			return fmt.Errorf("%w: copying %q: %v", outcome.ErrNotApplied, source, err)
 		}
+		if size, _ := f.Size(); size > 0 { // which has the feed's cursor
+			if err := database.EditImport(f.Temp, door.Leave); err != nil {
+				return unreadable(err)
+			}
+		}
 		return b.createCopy(ctx, source, c, f, multiraft.Settings{MaxSize: config.Settings.MaxSize}, nil)
 	})
 }
@@ -152,11 +160,10 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 	if source == c.Name { // it is undeleted
 		settings.Suspension, settings.SuspensionVersion = last.Settings.Suspension, last.Settings.SuspensionVersion
 		founded = func(ctx context.Context, group uint64) error {
-			err := b.checkID(ctx, tenants.Ref{Name: source, ID: c.SourceID}) // which the reservation now keeps
-			if err == nil && b.View().Backup.Conflict == "" {
-				a.PutRevival(ctx, backup.Database{Name: c.Name, Group: group}, h.Group) // or else its past takes a bookmark
+			if err := b.checkID(ctx, tenants.Ref{Name: source, ID: c.SourceID}); err != nil { // which the reservation now keeps
+				return err
 			}
-			return err
+			return b.noteRevival(ctx, a, backup.Database{Name: c.Name, Group: group}, h.Group)
 		}
 	}
 	err = b.withFile(ctx, func(f *scratch) error {
@@ -164,19 +171,35 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		if err != nil {
 			return err
 		}
-		if source == c.Name {
-			f.bookmark = reached.Bookmark
+		if source != c.Name {
+			err = f.leave(ctx, b.o.TempDir)
+		} else if f.bookmark = reached.Bookmark; !at.Latest() {
+			how := door.Replacement{OtherLife: h.Group != last.Group}
+			err = f.takePlaceOfDeleted(ctx, b, a, last.Database, since, how, receipt{Order: rand.Text(), Mark: reached})
 		}
-		if source == c.Name && !at.Latest() {
-			if err := cmp.Or(f.dropReceipt(), f.spendKeysOf(ctx, b, a, last.Database, since)); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 		restored = Restored{c.Name, reached}
 		f.life = heirOf(ctx, b, a, h.Database, cmp.Or(at.Time, reached.Time), since)
 		return b.createCopy(ctx, source, c, f, settings, founded)
 	})
 	return restored, err
+}
+
+// noteRevival follows an undelete's reservation of its name. An erasure looks for that after it has left its marks, so
+// one of the two sees the other.
+func (b *Backup) noteRevival(ctx context.Context, a *reader, db backup.Database, from uint64) error {
+	erased, err := a.Erased(ctx)
+	if err != nil {
+		return unreadable(err)
+	} else if erased[from] {
+		return fmt.Errorf("database %q has just been erased, so it is %w", db.Name, outcome.ErrNotFound)
+	}
+	if b.View().Backup.Conflict == "" && (b.isAdmitted(a.Location().String()) || b.compareBeat(ctx, a) == nil) {
+		a.PutRevival(ctx, db, from) // or else its past takes a bookmark
+	}
+	return nil
 }
 
 // lastHeir returns the last life that rescues and undeletes have made from a group, or its own, or nil if it has none.
@@ -195,9 +218,7 @@ func (b *Backup) checkID(ctx context.Context, db tenants.Ref) error {
 	if db.ID == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
-	e, err := b.Directory().Get(ctx, db.Name)
+	e, err := b.entry(ctx, db.Name)
 	if err == nil && !taken(e) && e.ID() != db.ID {
 		return outcome.NoDatabase(db.Name)
 	}
@@ -300,6 +321,12 @@ func (b *Backup) choose(ctx context.Context, a *reader, now backup.Database, at 
 	return nil, gap
 }
 
+func (b *Backup) entry(ctx context.Context, name string) (directory.Entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	return b.Directory().Get(ctx, name)
+}
+
 func (b *Backup) pastLives(ctx context.Context, name string) ([]directory.PastLife, error) {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
@@ -327,11 +354,6 @@ func (b *Backup) createCopy(ctx context.Context, source string, c Copy, f *scrat
 	founded func(context.Context, uint64) error) error {
 	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
-	}
-	if source != c.Name {
-		if err := f.dropFeed(); err != nil {
-			return err
-		}
 	}
 	if err := f.migrate(ctx, b.o.Migrations, source, c); err != nil {
 		return err
@@ -392,6 +414,7 @@ func (b *Backup) withFile(ctx context.Context, use func(*scratch) error) error {
 	if err != nil {
 		return unreadable(err)
 	}
-	defer f.Close()
-	return use(&scratch{Temp: f, room: b.space.Spool(io.Discard)})
+	s := &scratch{Temp: f, room: b.space.Spool(io.Discard)}
+	defer func() { s.Close() }() // which may be another file by then
+	return use(s)
 }

@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -172,6 +173,12 @@ func (b *Backup) Deleted(ctx context.Context) ([]backup.End, error) {
 	for i, e := range ends {
 		names[i] = e.Name
 	}
-	rows := b.Directory().GetMany(ctx, names)
+	reading, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	rows := b.Directory().GetMany(reading, names)
+	if unread := len(names) - len(rows); unread > 0 {
+		return nil, fmt.Errorf("%w: part of the directory does not answer, so it is not known whether %d of the names are "+
+			"in use again; see `flotilla status`", outcome.ErrNotApplied, unread)
+	}
 	return slices.DeleteFunc(ends, func(e backup.End) bool { return taken(rows[e.Name]) }), nil
 }

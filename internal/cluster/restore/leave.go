@@ -14,12 +14,12 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 )
 
-// An archive that the cluster has left hears of no further revocation. Once it is marked as outdated, a recovery from it
-// keeps only the tokens that a later archive vouches for (tokens.go). Until then the topology lists it as Former, and no
-// revocation succeeds.
+// An archive that the cluster has left hears of no further restriction: no revocation, suspension, hold or withdrawal. Once
+// it is marked as outdated, a recovery from it keeps only the tokens and migrations that a later archive vouches for
+// (tokens.go). Until then the topology lists it as Former, and no restriction succeeds.
 //
 // It is marked as soon as another takes its place, since its bucket may soon be closed. After a stop it is still the
-// cluster's last, from which a recovery is to keep all tokens, so the mark waits for a revocation or the next start.
+// cluster's last, from which a recovery is to keep all tokens, so the mark waits for a restriction or the next start.
 
 // replace has the cluster go on with another archive, or with none.
 func (b *Backup) replace(ctx context.Context, old, next topology.Backup, conflict bool) error {
@@ -88,11 +88,5 @@ func (b *Backup) outdate(ctx context.Context, former topology.Former) error {
 	if err != nil {
 		return err
 	}
-	a, err := backup.Open(ctx, at, b.o.Secret)
-	if errors.Is(err, backup.ErrKey) { // it has been deleted, or its tokens have ended with their secret
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return a.Catalog().Outdate(ctx, former.Parted)
+	return backup.Outdate(ctx, at, b.o.Secret, former.Parted)
 }

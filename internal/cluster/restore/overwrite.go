@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/database/staged"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -21,8 +22,8 @@ import (
 //
 //  1. It rebuilds the state in a temporary file, while the database goes on serving.
 //  2. It seizes the group's proposer. Open transactions end, and calls wait.
-//  3. It has all that was committed saved. That is the bookmark for an undo.
-//  4. It gives the file the database's idempotency keys and a receipt, and commits the difference as one delta.
+//  3. It has all that was committed saved, most of which it has read back by then. That is the bookmark for an undo.
+//  4. It gives the file what package door carries over, and commits the difference as one delta.
 //
 // Nothing but that commit is stored, so a crash at any step leaves the old state or the new.
 //
@@ -226,7 +227,9 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next 
 		}
 		return waiting.Err() == nil
 	})
-	if err = b.writeReceipt(f, head, next); err == nil {
+	state, _ := backup.ParseAt(next.Bookmark)
+	how := door.Replacement{OtherLife: state.Bookmark.Group != o.Group, Live: true}
+	if err = f.takePlaceOf(ctx, b, head, how, next); err == nil {
 		err = b.commitFile(ctx, proposer, f, o.Token)
 	}
 	switch {

@@ -7,24 +7,19 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/database"
-	"github.com/flotilla-db/flotilla/internal/database/feed"
-	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// receiptTable has one row, the last receipt as JSON.
-const receiptTable = sqlite.ReservedPrefix + "_restored"
-
-// A receipt is what a restore in place leaves in its database, in the same commit.
+// A receipt is what a restore leaves in its database, in the same commit. It is stored as JSON.
 type receipt struct {
-	// Group tells it from one that came with a fork or an import.
+	// Group tells it from one that an earlier build let pass with a fork or an import. An undelete's has none.
 	Group uint64 `json:"group,string"`
 	Order string `json:"order"`
 	backup.Mark
@@ -78,7 +73,7 @@ func (b *Backup) inspect(db sqlite.Source, read func(*sqlite.Conn) error) error 
 // ownReceipt returns zero for one that a group has not got by a restore of its own, or of those that it was rescued
 // or undeleted from.
 func (o order) ownReceipt(ctx context.Context, b *Backup, r receipt) (receipt, error) {
-	if r.Order == "" || r.Group == o.Group {
+	if r.Group == 0 || r.Group == o.Group {
 		return r, nil
 	} else if s, _ := b.Host.Status(o.Group); s.Config.Settings.Origin.Group == r.Group {
 		return r, nil
@@ -105,41 +100,27 @@ func (o order) ownReceipt(ctx context.Context, b *Backup, r receipt) (receipt, e
 // readReceipt is zero if the file has never been restored.
 func (b *Backup) readReceipt(db sqlite.Source) (r receipt, err error) {
 	err = b.inspect(db, func(conn *sqlite.Conn) error {
-		err := conn.Query("SELECT receipt FROM "+receiptTable, nil, func(row *sqlite.Stmt) {
-			if json.Unmarshal(row.Column(0).Bytes, &r) != nil {
-				r = receipt{}
-			}
-		})
-		if err != nil && strings.Contains(err.Error(), "no such") {
-			return nil
+		text, err := door.Receipt(conn)
+		if json.Unmarshal(text, &r) != nil {
+			r = receipt{}
 		}
 		return err
 	})
 	return r, err
 }
 
-// writeReceipt also gives the file the keys and the change feed of the database that it is to replace.
-func (b *Backup) writeReceipt(f *scratch, replaced sqlite.Source, r receipt) error {
-	text, err := json.Marshal(r)
-	if err != nil {
-		return err
-	}
-	return b.inspect(replaced, func(now *sqlite.Conn) error {
-		return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
-			return errors.Join(
-				file.Query("BEGIN", nil, nil),
-				keys.Carry(now, file),
-				feed.Carry(now, file, time.Now()),
-				file.Query("CREATE TABLE IF NOT EXISTS "+receiptTable+" (receipt TEXT)", nil, nil),
-				file.Query("REPLACE INTO "+receiptTable+" (rowid, receipt) VALUES (1, ?)",
-					[]sqlite.Value{{Type: sqlite.Text, Bytes: text}}, nil),
-				file.Query("COMMIT", nil, nil))
-		})
+// takePlaceOf prepares the file to replace a database.
+func (f *scratch) takePlaceOf(ctx context.Context, b *Backup, db sqlite.Source, how door.Replacement, r receipt) error {
+	how.Receipt, _ = json.Marshal(r) // it holds nothing that can fail
+	return b.inspect(db, func(now *sqlite.Conn) (failed error) {
+		err := database.ReworkImport(ctx, f.Temp, f.room, func(file *sqlite.Conn) { failed = how.Apply(now, file) })
+		return cmp.Or(err, failed)
 	})
 }
 
-// spendKeysOf gives the file the keys of a deleted database's last saved state, as writeReceipt does for a live one.
-func (f *scratch) spendKeysOf(ctx context.Context, b *Backup, a *reader, db backup.Database, since time.Time) error {
+// takePlaceOfDeleted is that for a database's last saved state.
+func (f *scratch) takePlaceOfDeleted(ctx context.Context, b *Backup, a *reader, db backup.Database, since time.Time,
+	how door.Replacement, r receipt) error {
 	temp, err := disk.NewTemp(b.o.TempDir)
 	if err != nil {
 		return unreadable(err)
@@ -147,30 +128,33 @@ func (f *scratch) spendKeysOf(ctx context.Context, b *Backup, a *reader, db back
 	defer temp.Close()
 	_, _, err = a.packs.RestoreNearest(ctx, db, backup.At{}, since, &scratch{Temp: temp, room: f.room})
 	if errors.Is(err, backup.ErrNotRestorable) { // and so are its keys
-		return nil
+		err = temp.Truncate(0)
 	}
 	size, failed := temp.Size()
 	if err = cmp.Or(err, failed); err != nil {
 		return unreadable(err)
 	}
-	return b.inspect(io.NewSectionReader(temp, 0, size), func(last *sqlite.Conn) error {
-		return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
-			return errors.Join(file.Query("BEGIN", nil, nil), keys.Carry(last, file), file.Query("COMMIT", nil, nil))
-		})
-	})
+	return f.takePlaceOf(ctx, b, io.NewSectionReader(temp, 0, size), how, r)
 }
 
-// dropReceipt is for an earlier state that is undeleted. The restore that it tells of is not the last.
-func (f *scratch) dropReceipt() error {
-	return database.EditImport(f.Temp, func(file *sqlite.Conn) error {
-		return file.Query("DROP TABLE IF EXISTS "+receiptTable, nil, nil)
-	})
-}
-
-// dropFeed is for a fork.
-func (f *scratch) dropFeed() error {
-	if size, err := f.Size(); err != nil || size == 0 {
+// leave makes it what an export would be, for a fork.
+func (f *scratch) leave(ctx context.Context, tempDir string) error {
+	size, err := f.Size()
+	if err != nil || size == 0 {
 		return unreadable(err)
 	}
-	return database.EditImport(f.Temp, feed.Drop)
+	clean, err := sqlite.Export(ctx, io.NewSectionReader(f.Temp, 0, size), database.FileOptions(tempDir), door.Leave)
+	if err != nil {
+		return unreadable(err)
+	}
+	defer clean.Close()
+	temp, err := disk.NewTemp(tempDir)
+	if err != nil {
+		return unreadable(err)
+	}
+	old := f.Temp
+	defer old.Close()
+	f.Temp = temp
+	_, err = io.Copy(io.NewOffsetWriter(f, 0), io.NewSectionReader(clean, 0, clean.Size()))
+	return unreadable(err)
 }

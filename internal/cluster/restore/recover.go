@@ -75,11 +75,9 @@ type recovery struct {
 	later   []json.RawMessage
 	census  *backup.Census
 	results []Recovered
-	// pastKnown has the names that are listed without [backup.Listed.PastUnknown]. Lists lag behind their databases.
-	pastKnown map[string]bool
-	// keepsTokens is false if it is not known which were revoked.
-	keepsTokens bool
-	sequels     []sequel
+	// knowsRestrictions is false if it is not known which tokens were revoked, and which migrations withdrawn or held.
+	knowsRestrictions bool
+	sequels           []sequel
 	// outdated says that the cluster has left the archive, and noneMissed is [Request.KeepTokens].
 	outdated, noneMissed bool
 	// beat is from before the packs were listed, and lostAt is zero unless the operator has given it.
@@ -196,11 +194,6 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 			return nil, unreadable(err)
 		}
 	}
-	r.pastKnown = map[string]bool{}
-	byLastRelease := slices.ContainsFunc(lists, func(l *backup.List) bool { return len(l.Databases) > 0 && l.Deletions == nil })
-	for _, db := range backup.InForce(lists) {
-		r.pastKnown[db.Name] = !db.PastUnknown && !byLastRelease
-	}
 	if err := r.checkEnding(ctx, latest); err != nil {
 		return nil, unreadable(err)
 	}
@@ -213,7 +206,8 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	}
 	if r.parts = rootParts(lists); r.parts == nil {
 		r.note("the list of migrations and holds is lost; hold and migrate again, and repeat any `feed on --all`")
-	} else if err == nil {
+	}
+	if err == nil {
 		err = cmp.Or(r.o.Migrations.InstallRestrictions(ctx, r.parts[migrationsPart], r.later...), r.installFeed(ctx))
 	}
 	if i := slices.IndexFunc(lists, func(l *backup.List) bool { return l.Parts != nil }); err == nil && i >= 0 && lists[i].Doubted != nil {
@@ -331,7 +325,7 @@ func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
 		}
 		r.update(func() { r.Done++ })
 	})
-	if err := r.noteSurplus(ctx); err != nil || r.parts == nil {
+	if err := r.noteSurplus(ctx); err != nil || r.parts == nil || !r.knowsRestrictions {
 		return err
 	}
 	// Only now, or one that was on trial would find no database to try, and be released.
@@ -360,7 +354,7 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 	} else if err != nil {
 		return result, unreadable(err)
 	}
-	if result.NeedsTokens = err == nil && settings.NotBefore == 0; !r.keepsTokens {
+	if result.NeedsTokens = err == nil && settings.NotBefore == 0; !r.knowsRestrictions {
 		settings.NotBefore = 0
 	}
 	l := holding.Lives[0]
@@ -368,9 +362,7 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 		Archive: r.moment().Archive, Group: l.Group, Newest: l.Newest().Index, Settled: l.Passes(r.at),
 		Access: access{settings.NotBefore, settings.MaxSize, settings.Suspension},
 	}
-	reading, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
-	switch e, err := r.Directory().Get(reading, name); {
+	switch e, err := r.entry(ctx, name); {
 	case err != nil:
 		return result, err
 	case taken(e):
@@ -388,7 +380,7 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 			return err
 		}
 		result.Mark, from.Reached, from.Problem = new(l.Mark(reached)), reached.Index, result.Problem
-		f.pastUnknown = !r.pastKnown[name]
+		f.pastUnknown = !holding.PastKnown
 		return r.create(ctx, tenants.Ref{Name: name}, f, settings, func(ctx context.Context, group uint64) error {
 			text, _ := json.Marshal(from) // it holds nothing that can fail
 			return r.Directory().RecordSource(ctx, name, group, string(text))

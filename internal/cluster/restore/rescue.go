@@ -121,6 +121,7 @@ func (b *Backup) Claims(ctx context.Context, s topology.Shard, known map[uint64]
 			return err
 		}
 		c := &claims[i]
+		c.PastKnown = h.PastKnown
 		if c.Name, c.Group = name, h.Listed; len(h.Lives) > 0 {
 			l := h.Lives[0]
 			c.Group, c.Origin, c.Serial, c.NotBefore = l.Group, l.Settings.Origin.Group, l.Settings.Serial, l.Settings.NotBefore

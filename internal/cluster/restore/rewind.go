@@ -58,7 +58,7 @@ type Rewound struct {
 }
 
 // idsReturn is the Note of a restore.
-const idsReturn = "ids (AUTOINCREMENT and rowids) from after that state will be given out again, to other rows"
+const idsReturn = "rowids from after that state will be given out again, to other rows, in tables without AUTOINCREMENT"
 
 func (q Rewind) check() error {
 	if q.At != "" && (q.Undo || q.BeforeMigration != "") {

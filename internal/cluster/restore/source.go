@@ -234,9 +234,7 @@ func (s *source) rootList(ctx context.Context) (*backup.List, error) {
 
 // Ended reports whether the directory no longer has a database.
 func (b *Backup) Ended(ctx context.Context, db backup.Database) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
-	e, err := b.Directory().Get(ctx, db.Name)
+	e, err := b.entry(ctx, db.Name)
 	return err == nil && (e.Group != db.Group || e.State != directory.Live), err
 }
 

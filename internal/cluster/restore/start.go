@@ -177,7 +177,7 @@ func (b *Backup) probe(ctx context.Context, archive string) (none rpc.None, _ er
 	return none, err
 }
 
-// Stop turns backup off. The archive stays as it is, and a later start begins another. It refuses while changes
+// Stop turns backup off. The archive stays as it is, and a later start begins another, with its retention. It refuses while changes
 // wait for the store, unless it may discard those. It then also gives up the earlier archives that cannot be marked.
 func (b *Backup) Stop(ctx context.Context, discard bool) error {
 	if err := b.Check(); err != nil {
@@ -193,7 +193,7 @@ func (b *Backup) Stop(ctx context.Context, discard bool) error {
 		}
 	}
 	earlier := b.View().Former
-	err := b.replace(ctx, old, topology.Backup{}, b.Status(ctx).State == saver.Conflict)
+	err := b.replace(ctx, old, topology.Backup{Keep: old.Keep}, b.Status(ctx).State == saver.Conflict)
 	if err == nil && discard {
 		err = b.settleFormer(ctx, earlier, func(topology.Former, error) bool { return true })
 	}

@@ -86,6 +86,9 @@ func (r *recovery) missesRevocations(ctx context.Context, a backup.Catalog, view
 	return a.Outdated(ctx, view)
 }
 
+const withoutRestrictions = "every database needs new tokens, and no migration is installed: revoke any admin token again, " +
+	"repeat any suspension or hold, and run `flotilla migrate` with the files that are in force"
+
 // installRevocations takes the latest, even for an earlier time, so that no token comes back to life.
 func (r *recovery) installRevocations(ctx context.Context, latest []*backup.List) error {
 	missed, err := r.findSequels(ctx, latest)
@@ -94,13 +97,12 @@ func (r *recovery) installRevocations(ctx context.Context, latest []*backup.List
 	}
 	var revoked auth.Revoked
 	if json.Unmarshal(rootParts(latest)[revokedPart], &revoked) != nil {
-		r.note("the list of revoked tokens is lost, so every database needs new tokens; revoke any admin token again")
+		r.note("the last list of revoked tokens and withdrawn migrations is lost, so " + withoutRestrictions)
 	} else if missed {
-		r.note("the cluster has left this archive, and may have revoked or suspended since, so every database needs new tokens; " +
-			"repeat any suspension, hold or withdrawal, and revoke any admin token again; " +
-			"or if nothing was revoked, recover into an empty cluster with --keep-tokens")
+		r.note("the cluster has left this archive, and may have revoked, suspended, held or withdrawn since, so " +
+			withoutRestrictions + "; or if it has done none of that, recover into an empty cluster with --keep-tokens")
 	} else {
-		r.keepsTokens = true
+		r.knowsRestrictions = true
 	}
 	for _, s := range r.sequels {
 		var more auth.Revoked
@@ -155,7 +157,7 @@ func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (mu
 	if ended = ended || foreign; ended || outdated {
 		settings.NotBefore = 0
 	}
-	if !ended && outdated && r.keepsTokens { // or else that is said of all
+	if !ended && outdated && r.knowsRestrictions { // or else that is said of all
 		err = errMissed
 	}
 	return settings, err

@@ -27,7 +27,7 @@ import (
 //  2. A peer is admitted. Nodes that talk to each other are one cluster.
 //  3. Its predecessor was, on this very directory since the machine's boot. That process has ended, or this one would
 //     lack the directory's lock.
-//  4. The archive's beat has stood still for watchTime, though the store takes uploads. Before format.Fourth nobody
+//  4. The archive's beat is the root's, and has stood still for watchTime though the store takes uploads. Before format.Fourth nobody
 //     beats, so it is enough that there is none.
 //
 // The coordinator beats (beat.go). A beat that the cluster has not committed is a conflict, whoever reads it. That stops a
@@ -195,9 +195,9 @@ func (w *writer) watch(ctx context.Context) (conflict error) {
 			}
 		}
 		last = &beat
-		own, err := w.ownBeat(ctx) // without a root, tenants are saved all the same
-		switch {
-		case err == nil && (beat.ForeignTo(own) || strange > 1 && beat.Root != own.Root):
+		switch own, err := w.ownBeat(ctx); {
+		case err != nil: // without its root, a cell cannot tell whether it is a copy
+		case beat.ForeignTo(own) || strange > 1 && beat.Root != own.Root:
 			return errForeignBeat
 		case still >= watchTime:
 			return nil
@@ -228,6 +228,11 @@ func (b *Backup) checkWriter(ctx context.Context, a *reader) error {
 	if !b.isAdmitted(a.Location().String()) {
 		return errWatching
 	}
+	return b.compareBeat(ctx, a)
+}
+
+// compareBeat fails unless an archive's last beat is known to be the cluster's own.
+func (b *Backup) compareBeat(ctx context.Context, a *reader) error {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	last, err := a.LastBeat(ctx)

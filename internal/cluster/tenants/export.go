@@ -3,12 +3,11 @@ package tenants
 import (
 	"context"
 	"io"
-	"slices"
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
-	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -31,11 +30,6 @@ func (t *Tenants) Export(ctx context.Context, db Ref) (io.ReadCloser, int64, err
 	}
 }
 
-// OnExport adds an edit to every export. Call it before any.
-func (t *Tenants) OnExport(edit func(*sqlite.Conn) error) {
-	t.exportEdits = append(t.exportEdits, edit)
-}
-
 // maxExports bounds the snapshots that a node streams at once; more queue.
 const maxExports = 16
 
@@ -55,7 +49,7 @@ func (t *Tenants) exportReplica(ctx context.Context, group uint64) (io.ReadClose
 	o := database.FileOptions(t.tempDir)
 	o.TempSpace = sqlite.NewTempSpace(sync.OnceValue(t.spareDisk))
 	status, _ := t.Host.Status(group)
-	file, err := sqlite.Export(ctx, snapshot, o, append(slices.Clip(t.exportEdits), feed.Export(status.Config.Name))...)
+	file, err := sqlite.Export(ctx, snapshot, o, door.Export(status.Config.Name))
 	if err != nil {
 		release()
 		return nil, 0, err

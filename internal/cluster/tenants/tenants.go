@@ -17,7 +17,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/survey"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 const (
@@ -59,8 +58,6 @@ type Tenants struct {
 	created    func(ctx context.Context, name string) error // may be nil
 	migrations Migrations                                   // likewise
 	ended      func(End)                                    // likewise
-
-	exportEdits []func(*sqlite.Conn) error
 }
 
 // New returns a node's part, which keeps imports in tempDir while it checks them.

@@ -3,6 +3,8 @@ package keys
 import (
 	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/keys/spent"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -10,8 +12,65 @@ import (
 
 // Carry gives a file that is about to replace a database the keys and commits that the database has
 // now, so that no repeat of a call is applied again. Those that the file lacks lose their results, which
-// would tell of writes that are undone.
-func Carry(now, restored *sqlite.Conn) error {
+// would tell of writes that are undone. With merge the file keeps its own keys too, which a database lacks that
+// does not go on from it.
+func Carry(now, restored *sqlite.Conn, merge bool) error {
+	if !merge {
+		return carryTables(now, restored)
+	}
+	own, err := takeFingerprints(restored)
+	if err == nil {
+		err = carryTables(now, restored)
+	}
+	if err != nil {
+		return err
+	}
+	return spend(restored, own)
+}
+
+func privately(conn *sqlite.Conn) spent.Query {
+	return func(sql string, row func(*sqlite.Stmt), args ...sqlite.Value) error {
+		return conn.QueryPrivate(sql, args, row)
+	}
+}
+
+// takeFingerprints returns those of all of a file's keys, and drops its table of spent ones, whose hours are by its own clock.
+func takeFingerprints(file *sqlite.Conn) ([]spent.Fingerprint, error) {
+	query, exists := privately(file), false
+	all, err := spent.Drain(query)
+	if err = cmp.Or(err, query(findKeys, func(*sqlite.Stmt) { exists = true })); err != nil || !exists {
+		return all, err
+	}
+	err = query("SELECT hash, "+recordHeader+" FROM "+TableName+" WHERE hash != 0", func(row *sqlite.Stmt) {
+		if r, ok := parseRecord(row.Column(1).Bytes); ok {
+			all = append(all, spent.Of(uint64(row.Column(0).Int), r.check))
+		}
+	})
+	return all, err
+}
+
+// spend adds those of some fingerprints that a file lacks, as of its last key.
+func spend(file *sqlite.Conn, all []spent.Fingerprint) error {
+	if len(all) == 0 {
+		return nil
+	}
+	var now time.Duration
+	set := spent.New(privately(file))
+	err := privately(file)(lastKey, func(row *sqlite.Stmt) { now = time.Duration(row.Column(0).Int) * time.Millisecond })
+	for batch := range slices.Chunk(all, expiryBatch) {
+		batch = slices.DeleteFunc(batch, func(f spent.Fingerprint) bool {
+			has, failed := set.Has(f)
+			err = cmp.Or(err, failed)
+			return has
+		})
+		if err == nil {
+			err = set.Add(batch, now)
+		}
+	}
+	return err
+}
+
+func carryTables(now, restored *sqlite.Conn) error {
 	err := carry(now, restored, TableName, Create, "id, hash, at, iif(hash = 0, record, "+recordHeader+")",
 		`VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET hash = ?2, at = ?3, record = ?4
 			WHERE hash != ?2 OR at != ?3 OR substr(record, 2, 8) != substr(?4, 2, 8)`, 4, withoutResult)

@@ -45,7 +45,7 @@ func TestARestoredFileKnowsEveryKeyButOnlyItsOwnResults(t *testing.T) {
 	must(t, now.RecordCommit(Commit{1, row}, Call{}, nil))
 	_, _, err = now.retire(retired, 1<<60, 0)
 	must(t, err)
-	must(t, Carry(now.conn, restored.conn))
+	must(t, Carry(now.conn, restored.conn, false))
 
 	restored = ForWriter(restored.options, restored.conn, restored.head, nil)
 	for i := range after + 1 {
@@ -61,5 +61,34 @@ func TestARestoredFileKnowsEveryKeyButOnlyItsOwnResults(t *testing.T) {
 	}
 	if found, err := restored.HasCommitted("invoice"); !found || err != nil {
 		t.Errorf("the transaction's key is gone: %v", err)
+	}
+}
+
+func TestAFileOfAnotherLifeKeepsItsOwnKeysToo(t *testing.T) {
+	t.Parallel()
+	const each, retired = 1500, 200
+	for _, present := range []int{0, 10, each} {
+		now, restored := newTable(t), newTable(t)
+		for i := range each {
+			if must(t, restored.Record(fmt.Sprint("old", i), Call{}, nil, nil, 0)); i < present {
+				must(t, now.Record(fmt.Sprint("new", i), Call{}, nil, nil, 0))
+			}
+		}
+		_, _, err := restored.retire(retired, 1<<60, 0)
+		must(t, err)
+		if present == each {
+			_, _, err = now.retire(retired, 1<<60, 0)
+			must(t, err)
+		}
+		must(t, Carry(now.conn, restored.conn, true))
+
+		restored = ForWriter(restored.options, restored.conn, restored.head, nil)
+		for i := range each + 1 {
+			for key, want := range map[string]bool{fmt.Sprint("old", i): i < each, fmt.Sprint("new", i): i < present} {
+				if got, _, err := restored.Find(key, Call{}); (got != Absent) != want || err != nil {
+					t.Fatalf("beside %d keys, %s matches as %d: %v", present, key, got, err)
+				}
+			}
+		}
 	}
 }

@@ -11,6 +11,9 @@ import (
 // MaxImported bounds the index that a leader will keep in memory for a file from outside.
 const MaxImported = 5_000_000
 
+// findUnsound finds a record whose result [EraseResults] could overlook.
+const findUnsound = "SELECT 1 FROM " + TableName + " WHERE typeof(record) = 'text' LIMIT 1"
+
 var definitions = map[string]string{TableName: Create, spent.Table: spent.Create}
 
 // Definition returns the SQL that a table of this name must have, or "" if it is none of this package's. It folds only
@@ -29,7 +32,9 @@ func Definition(name string) string {
 func Import(conn *sqlite.Conn, table string) (sound bool, err error) {
 	switch sound = true; table {
 	case TableName:
-		return trim(conn)
+		if err = conn.Query(findUnsound, nil, func(*sqlite.Stmt) { sound = false }); sound && err == nil {
+			return trim(conn)
+		}
 	case spent.Table:
 		err = conn.Query(spent.FindUnsound, nil, func(*sqlite.Stmt) { sound = false })
 	}

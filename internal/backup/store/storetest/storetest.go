@@ -57,8 +57,8 @@ type Bucket struct {
 	// Puts counts the uploads that have reached the server.
 	Puts atomic.Int64
 
-	fault        atomic.Int32
-	onPut, onGet atomic.Pointer[func(key string)]
+	fault                  atomic.Int32
+	onPut, onGet, afterGet atomic.Pointer[func(key string)]
 }
 
 // Start returns an empty bucket. The server comes from scripts/install-deps.sh.
@@ -69,6 +69,12 @@ func Start(t testing.TB) *Bucket {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: serve(t, root)})
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	b := &Bucket{Dir: filepath.Join(root, "books", "prod")}
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if wait := b.afterGet.Load(); wait != nil && r.Request.Method == http.MethodGet {
+			(*wait)(r.Request.URL.Path)
+		}
+		return nil
+	}
 	front := httptest.NewServer(b.misbehave(proxy))
 	t.Cleanup(func() {
 		b.Set(Cut)
@@ -112,6 +118,9 @@ func (b *Bucket) OnPut(wait func(key string)) { b.onPut.Store(&wait) }
 
 // OnGet is OnPut for downloads.
 func (b *Bucket) OnGet(wait func(key string)) { b.onGet.Store(&wait) }
+
+// AfterGet has each download wait for a function once the server has answered it.
+func (b *Bucket) AfterGet(wait func(key string)) { b.afterGet.Store(&wait) }
 
 func (b *Bucket) misbehave(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

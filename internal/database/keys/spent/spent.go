@@ -237,6 +237,23 @@ func (s *Set) Add(fingerprints []Fingerprint, now time.Duration) error {
 	return s.write(s.root)
 }
 
+// Drain returns all of a database's fingerprints, and drops their table.
+func Drain(query Query) (all []Fingerprint, _ error) {
+	exists := false
+	if err := query(find, func(*sqlite.Stmt) { exists = true }); err != nil || !exists {
+		return nil, err
+	}
+	err := query("SELECT entries FROM "+Table, func(row *sqlite.Stmt) {
+		for entries := row.Column(0).Bytes; len(entries) >= entrySize; entries = entries[entrySize:] {
+			all = append(all, Fingerprint(entries))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return all, query("DROP TABLE "+Table, nil)
+}
+
 // tooOld is given the difference of two hours. One more than Lifetime's may be only just over that.
 func tooOld(hours int64) bool { return hours > int64(Lifetime/time.Hour) }
 

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func TestALateRepeatOfAnErasureSparesALaterDatabase(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	for _, name := range []string{"alive", "deleted"} {
+		if s.create(name); name == "deleted" {
+			s.must(s.node().Delete(name))
+		}
+		var first struct{ ID string }
+		s.must(s.node().Admin(http.MethodGet, "/v1/databases/"+name+"/id", nil, &first))
+		erase := func() error {
+			var answer struct{ Erased bool }
+			err := s.node().Admin(http.MethodDelete, "/v1/databases/"+name+"?erase=1&id="+first.ID, nil, &answer)
+			if err == nil && !answer.Erased {
+				err = fmt.Errorf("some of %s is left", name)
+			}
+			return err
+		}
+		s.Eventually("it is erased", erase)
+		s.want(1, "", "db undelete", name)
+
+		s.create(name)
+		s.exec(name, insert)
+		s.must(s.node().Delete(name))
+		s.must(erase())
+		s.want(0, "Undeleted", "db undelete", name)
+		s.wantRows(name, 1)
+	}
+}
+
+func TestAnUndeleteThatIsUnderWayDoesNotOutlastAnErasure(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.must(s.node().Delete("acme"))
+	s.awaitSaved()
+	var once sync.Once
+	downloaded, erased, undeleted := make(chan struct{}), make(chan struct{}), make(chan int)
+	s.bucket.AfterGet(func(key string) {
+		if strings.HasSuffix(key, ".base") {
+			once.Do(func() { close(downloaded); <-erased })
+		}
+	})
+	go func() {
+		code, _ := s.try("db undelete acme")
+		undeleted <- code
+	}()
+	<-downloaded
+	code, out := s.try("db erase acme --yes")
+	if close(erased); code != 0 || <-undeleted == 0 {
+		t.Errorf("both have succeeded, or the erasure has not: %s", out)
+	}
+	s.want(1, "", "db describe acme")
+}
