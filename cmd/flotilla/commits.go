@@ -12,10 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
-	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/database/feed"
 )
 
@@ -32,8 +30,30 @@ type feedChange struct {
 	Table string          `json:"table"`
 	Op    string          `json:"op"`
 	Key   json.RawMessage `json:"key"`
-	Old   json.RawMessage `json:"old"`
-	New   json.RawMessage `json:"new"`
+	// PrimaryKey has its columns if the Key is a rowid. It is nil there if that was recorded before cluster version 5.
+	PrimaryKey []string        `json:"primary_key,omitzero"`
+	Old        json.RawMessage `json:"old"`
+	New        json.RawMessage `json:"new"`
+}
+
+// identity returns the primary key of a row, which is Old or New, or else the Key.
+func (c *feedChange) identity(row json.RawMessage) (key []field) {
+	fields := fieldsOf(row)
+	for _, name := range c.PrimaryKey {
+		if i := slices.IndexFunc(fields, func(f field) bool { return f.name == name }); i >= 0 {
+			key = append(key, fields[i])
+		}
+	}
+	if len(c.PrimaryKey) == 0 {
+		return fieldsOf(c.Key)
+	}
+	return key
+}
+
+// isByRowID reports whether the Key is no column of the row's.
+func (c *feedChange) isByRowID() bool {
+	key := fieldsOf(c.Key)
+	return len(key) == 1 && !slices.Contains(fieldsOf(c.Old), key[0]) && !slices.Contains(fieldsOf(c.New), key[0])
 }
 
 type feedPage struct {
@@ -46,11 +66,12 @@ type feedPage struct {
 // commits yields a feed from so many entries before its end, up to where that was at the start.
 func (r *remote) commits(ctx context.Context, name string, last int) iter.Seq2[feedCommit, error] {
 	return func(yield func(feedCommit, error) bool) {
-		text, err := r.LastChanges(ctx, name, last)
+		var text bytes.Buffer
+		err := r.LastChanges(ctx, name, last, &text)
 		for left := -1; ; {
 			var page feedPage
 			if err == nil {
-				err = json.Unmarshal(text, &page)
+				err = json.Unmarshal(text.Bytes(), &page)
 			}
 			if err == nil && !page.On {
 				err = fmt.Errorf("the feed of %s is off, so it has no history; `flotilla feed on %[1]s` starts one", name)
@@ -69,7 +90,7 @@ func (r *remote) commits(ctx context.Context, name string, last int) iter.Seq2[f
 			if left -= len(page.Commits); left <= 0 || page.Behind == 0 {
 				return
 			}
-			text, err = r.Changes(ctx, name, page.Next, feed.MaxLimit)
+			err = r.Changes(ctx, name, page.Next, feed.MaxLimit, &text)
 		}
 	}
 }
@@ -107,11 +128,16 @@ const shownRows = 20
 
 func (c *feedCommit) print(w io.Writer) {
 	fmt.Fprintln(w, printable(strings.TrimSpace(c.Time.UTC().Format("2006-01-02T15:04:05.000Z")+"  "+c.Cursor+"  "+c.Actor)))
-	if c.Event != "" {
+	if c.Event == feed.Trimmed {
+		fmt.Fprintln(w, "  event: trimmed; commits before this time are no longer kept")
+	} else if c.Event != "" {
 		fmt.Fprintln(w, "  event:", printable(string(c.Event)))
 	}
 	for _, change := range c.Changes[:min(len(c.Changes), shownRows)] {
-		key, before, after := fieldsOf(change.Key), fieldsOf(change.Old), fieldsOf(change.New)
+		key, before, after := change.identity(change.Old), fieldsOf(change.Old), fieldsOf(change.New)
+		if before == nil {
+			key = change.identity(change.New)
+		}
 		line := fmt.Sprint("  ", change.Op, " ", change.Table, " ", key)
 		for i, f := range slices.Concat(before, after)[:max(len(before), len(after))] {
 			switch {
@@ -128,52 +154,6 @@ func (c *feedCommit) print(w io.Writer) {
 	}
 }
 
-// A commitFilter has the flags of db log. Its zero value keeps all.
-type commitFilter struct {
-	since, until      moment
-	table, row, actor string
-}
-
-// A moment is a flag that takes a time, or how long ago that was.
-type moment struct{ time.Time }
-
-func (m *moment) Type() string   { return "time" }
-func (m *moment) String() string { return "" }
-
-func (m *moment) Set(text string) error {
-	if ago, err := model.ParseDuration(text); err == nil {
-		m.Time = time.Now().Add(-time.Duration(ago))
-	} else if at, _ := backup.ParseAt(text); !at.Time.IsZero() {
-		m.Time = at.Time
-	} else {
-		return fmt.Errorf("%q is neither a time with its zone, such as 2027-01-31T17:00:00Z, nor a duration such as 90m", text)
-	}
-	return nil
-}
-
-// keep also takes the changes out of a commit that are of other tables or rows.
-func (f *commitFilter) keep(c *feedCommit) bool {
-	c.Changes = slices.DeleteFunc(c.Changes, func(change feedChange) bool {
-		return f.table != "" && !strings.EqualFold(f.table, change.Table) || f.row != "" && f.row != keyText(change.Key)
-	})
-	inTime := !c.Time.Before(f.since.Time) && (f.until.IsZero() || !c.Time.After(f.until.Time))
-	return inTime && (f.actor == "" || f.actor == c.Actor) && (c.Event != "" || len(c.Changes) > 0)
-}
-
-// keyText has a key's values, with commas between them.
-func keyText(key json.RawMessage) string {
-	var values []string
-	for _, f := range fieldsOf(key) {
-		var typed map[string]string
-		if json.Unmarshal([]byte(f.value), &f.value) != nil && json.Unmarshal([]byte(f.value), &typed) == nil {
-			for _, f.value = range typed { // it has one
-			}
-		}
-		values = append(values, f.value)
-	}
-	return strings.Join(values, ",")
-}
-
 func dbLog(r *remote) *cobra.Command {
 	var filter commitFilter
 	var limit int
@@ -181,7 +161,8 @@ func dbLog(r *remote) *cobra.Command {
 		Use:   "log NAME",
 		Short: "List a database's commits, and who changed what",
 		Long: `Lists the latest commits in a database's change feed, the newest last. Events, such as a change of the schema,
-are listed too, since they may stand for rows. It needs 'flotilla feed on', and a token with the scope feed.`,
+are listed too, since they may stand for rows, and 'trimmed' if the feed does not reach back far enough.
+It needs 'flotilla feed on', and a token with the scope feed.`,
 		Example: "  flotilla db log acme --since 2h --table invoices --row 1042",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
@@ -191,15 +172,10 @@ are listed too, since they may stand for rows. It needs 'flotilla feed on', and 
 			} else if filter != (commitFilter{}) {
 				last = 1 << 30
 			}
-			kept := []feedCommit{}
-			for c, err := range r.commits(ctx, args[0], last) {
-				if err != nil {
-					return err
-				} else if c.Event != feed.Trimmed && filter.keep(&c) {
-					kept = append(kept[max(0, len(kept)+1-limit):], c)
-				}
-			}
-			if r.json {
+			kept, err := filter.latest(r.commits(ctx, args[0], last), limit)
+			if err != nil {
+				return err
+			} else if r.json {
 				return printJSON(r.out, kept)
 			}
 			for _, c := range kept {
@@ -212,7 +188,8 @@ are listed too, since they may stand for rows. It needs 'flotilla feed on', and 
 	flags.Var(&filter.since, "since", "only from this time on, or for this long, such as 2h")
 	flags.Var(&filter.until, "until", "only up to this time, or until this long ago")
 	flags.StringVar(&filter.table, "table", "", "only the changes to this `table`")
-	flags.StringVar(&filter.row, "row", "", "only those to rows with this `key`: a rowid, or the key's values with commas")
+	flags.StringVar(&filter.row, "row", "", "only those to rows with this primary `key`, with commas between its values, or rowid if they have none")
+	flags.StringVar(&filter.rowid, "rowid", "", "only those to rows with this `rowid`, in tables where that is not the primary key")
 	flags.StringVar(&filter.actor, "actor", "", "only those by tokens with this `subject`")
 	flags.IntVar(&limit, "limit", 20, "list at most so many commits")
 	return cmd
@@ -249,7 +226,7 @@ func dbRevert(r *remote) *cobra.Command {
 		Use:   "revert NAME CURSOR",
 		Short: "Undo one commit, and keep those after it",
 		Long: `Puts back the rows that one commit changed, in a new commit. That includes the rows of its triggers and cascades,
-which do not run again. It changes nothing if a later commit has changed one of those rows, an event has followed,
+which do not run again. It changes nothing if one of those rows is no longer as the commit left it, an event has followed,
 the commit wrote to a table that is not recorded, or a constraint would break. 'flotilla db log' shows the cursors.`,
 		Example: "  flotilla db revert acme 1042-Ajn0Zc3x7RkQm2EAgLx1c9hgBgDa9Tq4 --dry-run",
 		Args:    cobra.ExactArgs(2),

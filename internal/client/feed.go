@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -30,31 +31,36 @@ func (c *Client) Feed(ctx context.Context, name string) (s feeds.Shown, err erro
 // SetFeed changes that.
 func (c *Client) SetFeed(ctx context.Context, db cluster.Ref, s feeds.Shown) error {
 	if !s.On {
-		return c.promptly(ctx, exchange{method: http.MethodDelete, path: feedPath(db)}, nil, nil)
+		return c.promptly(ctx, exchange{method: http.MethodDelete, path: feedPath(db), lengthy: db.Name == ""}, nil, nil)
 	}
 	return c.promptly(ctx, exchange{method: http.MethodPut, path: feedPath(db)}, s.Wish, nil)
 }
 
-// Changes returns the JSON of up to limit commits after a cursor.
-func (c *Client) Changes(ctx context.Context, name, after string, limit int) ([]byte, error) {
-	return c.changes(ctx, name, url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}})
+// A Buffer takes an answer. It is reset before each attempt.
+type Buffer interface {
+	io.Writer
+	Reset()
+}
+
+// Changes writes the JSON of up to limit commits after a cursor.
+func (c *Client) Changes(ctx context.Context, name, after string, limit int, page Buffer) error {
+	return c.changes(ctx, name, url.Values{"after": {after}, "limit": {strconv.Itoa(limit)}}, page)
 }
 
 // LastChanges is Changes from so many commits before the end.
-func (c *Client) LastChanges(ctx context.Context, name string, last int) ([]byte, error) {
-	return c.changes(ctx, name, url.Values{"last": {strconv.Itoa(last)}})
+func (c *Client) LastChanges(ctx context.Context, name string, last int, page Buffer) error {
+	return c.changes(ctx, name, url.Values{"last": {strconv.Itoa(last)}}, page)
 }
 
-func (c *Client) changes(ctx context.Context, name string, query url.Values) (page []byte, err error) {
-	x := exchange{method: http.MethodGet, path: "/db/" + url.PathEscape(name) + "/changes?" + query.Encode(), readOnly: true}
-	if page, err = c.fetchSpread(ctx, x, name); err == nil {
-		return page, nil
+func (c *Client) changes(ctx context.Context, name string, query url.Values, page Buffer) error {
+	x := exchange{method: http.MethodGet, path: "/db/" + url.PathEscape(name) + "/changes?" + query.Encode(), readOnly: true, out: page}
+	if page.Reset(); c.fetchSpread(ctx, x, name) == nil {
+		return nil
 	}
-	err = c.retry(ctx, true, func() (err error) {
-		page, err = c.node.fetch(ctx, x, nil)
-		return err
+	return c.retry(ctx, true, func() error {
+		page.Reset()
+		return c.node.send(ctx, x)
 	})
-	return page, err
 }
 
 // An address that fails a spread read, or takes longer than spreadPatience, gets none for spreadPause.
@@ -63,24 +69,28 @@ const spreadPatience, spreadPause = 3 * time.Second, 30 * time.Second
 var errNotSpread = errors.New("the read has no address of its own")
 
 // fetchSpread makes one attempt at an address that goes by a name. One node would otherwise serve all of a consumer's reads.
-func (c *Client) fetchSpread(ctx context.Context, x exchange, name string) ([]byte, error) {
+func (c *Client) fetchSpread(ctx context.Context, x exchange, name string) error {
 	x.base = c.node.baseAt(int64(crc32.ChecksumIEEE([]byte(name))))
 	if at, failed := c.failedSpread.Load(x.base); x.base == c.node.base() || failed && time.Since(at.(time.Time)) < spreadPause {
-		return nil, errNotSpread
+		return errNotSpread
 	}
 	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
 	defer cancel()
-	page, err := c.node.fetch(ctx, x, nil)
+	err := c.node.send(ctx, x)
 	if Unavailable(err) {
 		c.failedSpread.Store(x.base, time.Now())
 	}
-	return page, err
+	return err
 }
 
 // Changed lists the databases that may have changed since an earlier answer. It waits a while for there to be one.
+// After an answer that may lack some, the next address is asked.
 func (c *Client) Changed(ctx context.Context, after string) (changes feeds.Changes, err error) {
 	query := url.Values{"after": {after}, "wait": {min(10*time.Second, c.node.timeout/3).String()}}
-	err = c.call(ctx, http.MethodGet, "/v1/feed/changed?"+query.Encode(), nil, &changes)
+	turn := c.node.turn.Load()
+	if err = c.call(ctx, http.MethodGet, "/v1/feed/changed?"+query.Encode(), nil, &changes); changes.MayLackCommits() {
+		c.node.leave(turn)
+	}
 	return changes, err
 }
 

@@ -1,7 +1,8 @@
 // Package consumers owns the two programs that follow the change feed of a fleet: [Mirror] and [Send].
 //
 // Each keeps its cursors in a SQLite file, and may be killed at any moment. A database has one step under way at a
-// time, so its commits are dealt with in order. One that fails waits by itself, and holds up no other.
+// time, so its commits are dealt with in order. One that fails or hangs waits by itself, and holds up no other.
+// Whatever a consumer cannot learn is lag, and with Once an error.
 package consumers
 
 import (
@@ -20,13 +21,14 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/feeds"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 )
 
 // A Cluster is what a consumer needs of a *client.Client.
 type Cluster interface {
 	Changed(ctx context.Context, after string) (feeds.Changes, error)
-	Changes(ctx context.Context, name, after string, limit int) ([]byte, error)
-	LastChanges(ctx context.Context, name string, last int) ([]byte, error)
+	Changes(ctx context.Context, name, after string, limit int, page client.Buffer) error
+	LastChanges(ctx context.Context, name string, last int, page client.Buffer) error
 	Export(ctx context.Context, db cluster.Ref, w io.Writer) error
 }
 
@@ -42,11 +44,11 @@ type Options struct {
 }
 
 const (
-	// Of the workers, no more than half serve databases whose last step has failed.
-	workers = 32
+	// These bound the steps that run: of sound databases, of those whose last has failed, and of those that are to be copied.
+	maxFresh, maxAgain, maxCopies = 2048, 512, 256
 	// listPause is the least time between two lists, and so between two reads of a busy database.
 	listPause = 500 * time.Millisecond
-	// A database waits twice as long after each failure. With Once it is given up after attemptsOnce.
+	// A database waits twice as long after each failure. With Once it is given up after attemptsOnce, and so is a list.
 	firstBackoff, maxBackoff = 250 * time.Millisecond, 30 * time.Second
 	attemptsOnce             = 5
 )
@@ -56,6 +58,8 @@ type place struct {
 	cursor string
 	// version is the one that was listed before the database was last read to its end, or one of those below.
 	version string
+	// mustCopy says that the mirror cannot go on from the cursor. It is not stored.
+	mustCopy bool
 }
 
 const (
@@ -65,9 +69,17 @@ const (
 	versionDeleted = "deleted"
 )
 
-// A step deals with some of what follows a place. It returns the place that it has stored, even with an error. That has
-// the given version, or versionDeleted, only if it is done: nothing was left.
-type step func(ctx context.Context, name string, from place, version string) (_ place, done bool, _ error)
+// A task is what a step is given.
+type task struct {
+	name    string
+	from    place
+	version string // the last that was listed
+	*turn
+}
+
+// A step deals with some of what follows a place. Even with an error, it returns the place that it has stored, and how many
+// entries it knows to be left. The place has the task's version, or versionDeleted, only if none is.
+type step func(context.Context, task) (_ place, left int64, _ error)
 
 // A source is a database that has been listed.
 type source struct {
@@ -79,6 +91,8 @@ type source struct {
 	relisted time.Time // since its step began, if it has been
 	failures int
 	awaited  bool // it was due after the first list, and has not been done since
+	// With Once, goal is the number of the entry at which its feed ended when it was first read.
+	goal int64
 }
 
 // IncompleteError ends a consumer with Once that has not reached all databases.
@@ -98,37 +112,39 @@ func (e *IncompleteError) Error() string {
 type follower struct {
 	Options
 	step step
+	// newPlace is that of a database which the consumer has yet to read.
+	newPlace             func(feeds.Version) place
+	fresh, again, copies lane
 
-	mu           sync.Mutex
-	ready        sync.Cond // a queue has grown, or the follower is done
-	sources      map[string]*source
-	due          map[*source]struct{}
-	fresh, again []*source // those of due that wait for a worker, by whether their last step has failed
-	retrying     int
-	done, total  int
-	stopped      bool
-	blindSince   time.Time // since when some cell has not been listed, if any
-	incomplete   IncompleteError
+	mu          sync.Mutex
+	sources     map[string]*source
+	due         map[*source]struct{}
+	idle        work.Bell // rings when none is due
+	done, total int
+	blindSince  time.Time // since when the lists may have lacked commits, if the last did
+	incomplete  IncompleteError
 }
 
-func follow(ctx context.Context, o Options, places map[string]place, s step) error {
-	f := &follower{Options: o, step: s, sources: map[string]*source{}, due: map[*source]struct{}{}}
-	f.ready.L = &f.mu
+func newFollower(o Options, places map[string]place, newPlace func(feeds.Version) place, s step) *follower {
+	f := &follower{Options: o, step: s, newPlace: newPlace, sources: map[string]*source{}, due: map[*source]struct{}{}, idle: work.NewBell()}
+	f.fresh.limit, f.again.limit, f.copies.limit = maxFresh, maxAgain, maxCopies
 	for name, p := range places {
 		f.sources[name] = &source{name: name, place: p}
 	}
 	o.Registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "flotilla_feed_lag_seconds", Help: "How long the database that has waited longest has had changes which the consumer lacks.",
 	}, f.lag))
+	return f
+}
+
+func (f *follower) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	context.AfterFunc(ctx, func() { f.update(func() { f.stopped = true }) })
-	for range workers {
-		running.Go(func() { f.serve(ctx) })
+	for _, l := range []*lane{&f.fresh, &f.again, &f.copies} {
+		l.run = func(s *source, t *turn) { f.serve(ctx, s, t) }
+		defer l.close()
 	}
-	if err := f.list(ctx); err != nil || !o.Once {
+	defer cancel()
+	if err := f.list(ctx); err != nil || !f.Once {
 		return err
 	}
 	return f.awaitAll(ctx)
@@ -138,7 +154,6 @@ func (f *follower) update(change func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	change()
-	f.ready.Broadcast()
 }
 
 func (f *follower) lag() float64 {
@@ -156,53 +171,53 @@ func (f *follower) lag() float64 {
 
 // list sits out any time for which the cluster cannot answer, but not a refusal.
 func (f *follower) list(ctx context.Context) error {
-	for after, warned := "", ""; ; {
+	// owed says that the last complete list may have lacked some, and so has shown no deletion.
+	after, first, owed, warned := "", true, false, false
+	for attempt := 1; ; attempt++ {
 		began := time.Now()
-		first := after == ""
 		changes, err := f.Cluster.Changed(ctx, after)
 		if ctx.Err() != nil || err != nil && (f.Once || !client.Unavailable(err)) {
 			return cmp.Or(ctx.Err(), err)
 		}
-		trouble := ""
-		if err != nil {
-			trouble = err.Error()
-		} else if after = changes.Next; len(changes.SilentCells) > 0 {
-			trouble = fmt.Sprintf("the cells %v do not answer", changes.SilentCells)
+		blind := err != nil || changes.MayLackCommits()
+		if blind && !warned {
+			f.Logger.Warn("cannot learn of all changes for now", "error", cmp.Or(err, fmt.Errorf("the nodes %v do not answer", changes.SilentNodes)))
 		}
-		if trouble != "" && warned == "" {
-			f.Logger.Warn("cannot learn of all changes for now", "error", trouble)
+		if warned = blind; changes.Complete {
+			owed = blind
 		}
-		warned = trouble
+		if after = cmp.Or(changes.Next, after); owed && !blind || f.Once {
+			after = ""
+		}
 		f.update(func() {
-			if f.blindSince = cmp.Or(f.blindSince, began); trouble == "" {
+			if f.blindSince, f.incomplete.SilentNodes = cmp.Or(f.blindSince, began), changes.SilentNodes; !blind && !owed {
 				f.blindSince = time.Time{}
 			}
 			if f.note(changes); first && err == nil {
 				f.awaitDue()
+				first = false
 			}
 		})
-		if f.Once || !work.Sleep(ctx, listPause-time.Since(began)) {
+		if f.Once && (!blind || attempt == attemptsOnce) || !work.Sleep(ctx, listPause-time.Since(began)) {
 			return ctx.Err()
 		}
 	}
 }
 
+// note takes a list. A name that it lacks is in doubt only if all have answered, or a dead cell's would all be read in vain.
 func (f *follower) note(changes feeds.Changes) {
-	if len(changes.SilentNodes) > 1 {
-		f.incomplete.SilentNodes = changes.SilentNodes
-	}
 	listed := make(map[string]bool, len(changes.Databases))
 	for _, d := range changes.Databases {
 		s := f.sources[d.Name]
 		if s == nil {
-			s = &source{name: d.Name}
+			s = &source{name: d.Name, place: f.newPlace(d)}
 			f.sources[d.Name] = s
 		}
 		if listed[d.Name] = true; d.Version == "" || d.Version != s.version {
 			f.makeDue(s, cmp.Or(d.Version, versionUnsure))
 		}
 	}
-	if !changes.Complete {
+	if !changes.Complete || changes.MayLackCommits() {
 		return
 	}
 	for name, s := range f.sources {
@@ -210,6 +225,15 @@ func (f *follower) note(changes feeds.Changes) {
 			f.makeDue(s, versionUnsure)
 		}
 	}
+}
+
+// doubt has a database read again, whatever its version.
+func (f *follower) doubt(name string) {
+	f.update(func() {
+		if s := f.sources[name]; s != nil {
+			f.makeDue(s, versionUnsure)
+		}
+	})
 }
 
 func (f *follower) awaitDue() {
@@ -234,47 +258,48 @@ func (f *follower) makeDue(s *source, version string) {
 	s.listed, s.relisted = version, cmp.Or(s.relisted, time.Now())
 	if _, due := f.due[s]; !due {
 		f.due[s], s.dueSince = struct{}{}, time.Now()
-		f.fresh = append(f.fresh, s)
+		f.enqueue(s)
 	}
 }
 
-// take returns nil once the follower has stopped.
-func (f *follower) take() (s *source, version string) {
+func (f *follower) enqueue(s *source) {
+	if s.mustCopy {
+		f.copies.add(s)
+	} else {
+		f.fresh.add(s)
+	}
+}
+
+func (f *follower) serve(ctx context.Context, s *source, turn *turn) {
+	var t task
+	f.update(func() { t, s.relisted = task{s.name, s.place, s.listed, turn}, time.Time{} })
+	reached, left, err := f.step(ctx, t)
+	if ctx.Err() != nil {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for !f.stopped {
-		switch {
-		case len(f.again) > 0 && f.retrying < workers/2:
-			s, f.again, f.retrying = f.again[0], f.again[1:], f.retrying+1
-		case len(f.fresh) > 0:
-			s, f.fresh = f.fresh[0], f.fresh[1:]
-		default:
-			f.ready.Wait()
-			continue
-		}
-		s.relisted = time.Time{}
-		return s, s.listed
+	if s.place = reached; reached.cursor != t.from.cursor {
+		s.failures = 0
 	}
-	return nil, ""
+	switch {
+	case f.Once && s.reachesGoal(left):
+		f.advance(s, true)
+	case err != nil:
+		f.fail(s, err)
+	default:
+		f.advance(s, left == 0)
+	}
 }
 
-func (f *follower) serve(ctx context.Context) {
-	for s, version := f.take(); s != nil; s, version = f.take() {
-		reached, done, err := f.step(ctx, s.name, s.place, version)
-		if ctx.Err() != nil {
-			return
-		}
-		f.update(func() {
-			if s.place = reached; s.failures > 0 {
-				f.retrying--
-			}
-			if err != nil {
-				f.fail(s, err)
-			} else {
-				f.advance(s, done)
-			}
-		})
+// reachesGoal ends the reading of a database that is written faster than it is followed.
+func (s *source) reachesGoal(left int64) bool {
+	at, err := feed.ParseCursor(s.name, s.cursor)
+	if err != nil || s.mustCopy || left == 0 {
+		return false
 	}
+	s.goal = cmp.Or(s.goal, at.Seq+left)
+	return at.Seq >= s.goal
 }
 
 func (f *follower) advance(s *source, done bool) {
@@ -285,36 +310,41 @@ func (f *follower) advance(s *source, done bool) {
 		f.noteProgress(s)
 		s.dueSince = s.relisted
 	}
-	f.fresh = append(f.fresh, s)
+	f.enqueue(s)
 }
 
 func (f *follower) finish(s *source) {
 	if delete(f.due, s); s.place == (place{}) {
 		delete(f.sources, s.name)
 	}
-	f.noteProgress(s)
+	if f.noteProgress(s); len(f.due) == 0 {
+		f.idle.Ring()
+	}
 }
 
 func (f *follower) fail(s *source, err error) {
 	s.failures++
 	backoff := min(firstBackoff<<min(s.failures-1, 10), maxBackoff)
 	f.Logger.Warn("cannot go on with a database", "database", s.name, "attempt", s.failures, "error", err)
-	if f.Once && s.failures == attemptsOnce {
+	if f.Once && s.failures >= attemptsOnce {
 		f.incomplete.Failed = append(f.incomplete.Failed, s.name)
 		f.finish(s)
 		return
 	}
-	time.AfterFunc(backoff, func() { f.update(func() { f.again = append(f.again, s) }) })
+	time.AfterFunc(backoff, func() { f.again.add(s) })
 }
 
 func (f *follower) awaitAll(ctx context.Context) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for len(f.due) > 0 && !f.stopped {
-		f.ready.Wait()
-	}
-	if slices.Sort(f.incomplete.Failed); ctx.Err() == nil && len(f.incomplete.Failed)+len(f.incomplete.SilentNodes) > 0 {
-		return &f.incomplete
+	for ; ctx.Err() == nil; f.idle.Wait(ctx, work.Forever) {
+		f.mu.Lock()
+		due, blind, incomplete := len(f.due), !f.blindSince.IsZero(), f.incomplete
+		f.mu.Unlock()
+		if incomplete.Failed = slices.Compact(slices.Sorted(slices.Values(incomplete.Failed))); due > 0 {
+			continue
+		} else if blind || len(incomplete.Failed) > 0 {
+			return &incomplete
+		}
+		return nil
 	}
 	return ctx.Err()
 }

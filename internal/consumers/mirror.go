@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/feeds"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/database/feed"
@@ -25,13 +27,17 @@ import (
 // maxExports bounds those that are on their way, or wait on the disk to be copied.
 const maxExports = 4
 
-// A mirror's rows and cursors commit together. A database whose cursor is empty waits for an export, and keeps its rows till then.
+// A mirror's rows and cursors commit together. A database that must be copied anew keeps both till then.
 type mirror struct {
 	Options
 	*tables
-	dir     string // for exports
-	exports work.Slots
-	delays  prometheus.Histogram
+	follower *follower
+	pages    *pager
+	dir      string // for exports
+	exports  work.Slots
+	// bulk lets one long job at a time wait for the file, so that a short one never waits for more.
+	bulk   sync.Mutex
+	delays prometheus.Histogram
 }
 
 // Mirror keeps a SQLite file with the rows of all databases whose feed is on, until ctx ends.
@@ -41,99 +47,182 @@ func Mirror(ctx context.Context, o Options, path string) error {
 		return err
 	}
 	defer s.close()
-	dir := filepath.Join(filepath.Dir(s.lock.Name()), "."+filepath.Base(path)+".exports")
+	dir := filepath.Join(s.dir(), "."+filepath.Base(path)+".exports")
 	if err := cmp.Or(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil { // a kill may have left some
 		return err
 	}
 	defer os.RemoveAll(dir)
-	m := &mirror{Options: o, dir: dir, exports: make(work.Slots, maxExports), delays: newDelays(o.Registerer)}
-	if m.tables, err = openTables(s); err != nil {
+	m := &mirror{Options: o, pages: newPager(dir, true), dir: dir, exports: make(work.Slots, maxExports), delays: newDelays(o.Registerer)}
+	if m.tables, err = openTables(s, o.Logger, func(name string) { m.follower.doubt(name) }); err != nil {
 		return err
 	}
-	places, err := s.places()
+	places, err := m.placesToResume()
 	if err != nil {
 		return err
 	}
-	return follow(ctx, o, places, m.step)
+	m.follower = newFollower(o, places, func(feeds.Version) place { return place{mustCopy: true} }, m.step)
+
+	tidying, stop := context.WithCancel(ctx)
+	var tidier sync.WaitGroup
+	tidier.Go(func() { m.keepTidy(tidying) })
+	err = m.follower.run(ctx)
+	stop()
+	tidier.Wait()
+	for more := true; more && ctx.Err() == nil; {
+		more, _ = m.tidySome()
+	}
+	return err
 }
 
-// store returns where the database is afterwards.
-func (m *mirror) store(name string, from, to place, work func() error) (place, error) {
+// placesToResume has the databases copied anew that release 0.2 has mirrored, without their types.
+func (m *mirror) placesToResume() (map[string]place, error) {
+	places, err := m.places()
+	untyped, failed := m.untyped()
+	for name, p := range places {
+		if untyped[name] {
+			p.version = versionUnsure
+		}
+		places[name] = place{p.cursor, p.version, p.cursor == "" || untyped[name]}
+	}
+	return places, cmp.Or(err, failed)
+}
+
+func (m *mirror) step(ctx context.Context, t task) (_ place, left int64, _ error) {
+	if t.from.mustCopy || t.from.cursor == "" {
+		return m.copy(ctx, t)
+	}
+	anew := func(why any) (place, int64, error) {
+		m.Logger.Info("must copy a database anew", "database", t.name, "event", why)
+		return place{t.from.cursor, versionUnsure, true}, 1, nil
+	}
+	p, err := m.read(ctx, t, t.from.cursor, feed.DefaultLimit)
+	if errors.Is(err, errHugePage) {
+		return anew(err)
+	} else if err != nil {
+		return t.from, 0, err
+	}
+	defer p.close()
+	commits, to, left := p.commits, place{cursor: p.next}, p.behind
+	// Rows may follow an event that alters tables, and are then of its transaction.
+	if n := len(commits); left > 0 && n > 1 && commits[n-1].altered != nil {
+		commits, to.cursor, left = commits[:n-1], commits[n-2].cursor, left+1
+	} else if left > 0 && n == 1 && commits[0].altered != nil {
+		p.close() // the event is parsed, and two large pages could wait for each other
+		next, err := m.read(ctx, t, p.next, 1)
+		if errors.Is(err, errHugePage) {
+			return anew(err)
+		} else if err != nil {
+			return t.from, 0, err
+		}
+		defer next.close()
+		if len(next.commits) == 0 || next.commits[0].altered == nil {
+			commits, to.cursor, left = append(commits, next.commits...), next.next, next.behind
+		}
+	}
+	t.keep()
+	if i := slices.IndexFunc(commits, needsCopy); i >= 0 && commits[i].event == feed.Deleted {
+		return m.remove(t, place{})
+	} else if i >= 0 {
+		return anew(commits[i].event)
+	}
+	if to.version = t.version; left > 0 {
+		to.version = versionUnsure
+	}
+	if err := m.store(t, commits, to); err == errEvicted {
+		return anew(err)
+	} else if err != nil {
+		return t.from, 0, err
+	}
+	return to, left, nil
+}
+
+func (m *mirror) read(ctx context.Context, t task, after string, limit int) (*page, error) {
+	return m.pages.fetch(ctx, t.turn, func(b client.Buffer) error { return m.Cluster.Changes(ctx, t.name, after, limit, b) })
+}
+
+// needsCopy is also true of a migration that does not say which types its columns have, as before cluster version 5.
+func needsCopy(c commit) bool {
+	lacksTypes := func(a alteration) bool {
+		return slices.ContainsFunc(a.columns, func(c alteredColumn) bool { return c.isUntyped() })
+	}
+	return c.resync && (c.altered == nil || slices.ContainsFunc(c.altered, lacksTypes))
+}
+
+// store is given whole transactions. One that alters tables is an event, and then perhaps an entry with its rows.
+func (m *mirror) store(t task, commits []commit, to place) error {
+	if slices.ContainsFunc(commits, func(c commit) bool { return c.spool.file != nil || c.altered != nil }) {
+		t.leave()
+		m.bulk.Lock()
+		defer m.bulk.Unlock()
+	}
 	err := m.commit(func() error {
-		if err := work(); err != nil {
+		if err := m.advance(t.name, to); err != nil {
 			return err
 		}
-		return m.putPlace(name, to)
+		return m.apply(t.name, commits)
+	})
+	for i := 0; i < len(commits) && err == nil; i++ {
+		m.delays.Observe(time.Since(commits[i].time).Seconds())
+	}
+	return err
+}
+
+// remove takes a database's rows out of the mirror.
+func (m *mirror) remove(t task, to place) (_ place, left int64, _ error) {
+	t.leave()
+	m.bulk.Lock()
+	defer m.bulk.Unlock()
+	err := m.commit(func() error {
+		if err := m.replace(t.name, nil, false); err != nil {
+			return err
+		}
+		return m.putPlace(t.name, to)
 	})
 	if err != nil {
-		return from, err
+		return t.from, 0, err
 	}
-	return to, nil
+	return to, 0, nil
 }
 
-func (m *mirror) step(ctx context.Context, name string, from place, version string) (_ place, done bool, _ error) {
-	if from.cursor == "" {
-		return m.start(ctx, name, from, version)
-	}
-	text, err := m.Cluster.Changes(ctx, name, from.cursor, feed.DefaultLimit)
-	if err != nil {
-		return from, false, err
-	}
-	p, err := parsePage(text, true)
-	if err != nil {
-		return from, false, err
-	}
-	to := place{p.next, versionUnsure}
-	if i := slices.IndexFunc(p.commits, func(c commit) bool { return c.resync && c.altered == nil }); i >= 0 {
-		m.Logger.Info("must copy a database anew", "database", name, "event", p.commits[i].event)
-		p.commits, to.cursor = p.commits[:i], ""
-	} else if done = p.behind == 0; done {
-		to.version = version
-	}
-	if to, err = m.store(name, from, to, func() error { return m.apply(name, p.commits) }); err != nil {
-		return from, false, err
-	}
-	for _, c := range p.commits {
-		m.delays.Observe(time.Since(c.time).Seconds())
-	}
-	return to, done, nil
-}
-
-// start gives a database the rows of an export, or none if it is gone or its feed is off.
-func (m *mirror) start(ctx context.Context, name string, from place, version string) (to place, done bool, _ error) {
-	var p page
-	text, err := m.Cluster.LastChanges(ctx, name, 0) // which also starts a feed that is on for all
-	if err == nil {
-		to.version = version
-		p, err = parsePage(text, false)
-	}
+// copy gives a database the rows of an export, or none if its feed is off.
+func (m *mirror) copy(ctx context.Context, t task) (_ place, left int64, _ error) {
+	p, err := m.pages.fetch(ctx, t.turn, func(b client.Buffer) error {
+		return m.Cluster.LastChanges(ctx, t.name, 0, b) // which also starts a feed that is on for all
+	})
 	switch {
-	case err != nil && !client.NotFound(err):
-		return from, false, err
-	case !p.on:
-		to, err = m.store(name, from, to, func() error { return m.replace(name, nil, false) })
-		return to, err == nil, err
+	case client.NotFound(err) && t.from.cursor == "":
+		return m.remove(t, place{})
+	case client.NotFound(err): // only a read from its cursor shows whether it was deleted
+		return place{cursor: t.from.cursor, version: versionUnsure}, 1, err
+	case err != nil:
+		return t.from, 0, err
 	}
+	if p.close(); !p.on {
+		return m.remove(t, place{version: t.version, mustCopy: true})
+	}
+	t.keep()
 	if err := m.exports.Take(ctx); err != nil {
-		return from, false, err
+		return t.from, 0, err
 	}
 	defer m.exports.Free()
-	err = m.withExport(ctx, name, func(s *feed.Snapshot, path string) error {
-		if s.Cursor == "" {
+	to := place{version: t.version}
+	err = m.withExport(ctx, t.name, func(s *feed.Snapshot, path string) error {
+		if to.cursor = s.Cursor; s.Cursor == "" {
 			return errors.New("its feed has just been turned off")
 		}
-		to.cursor = s.Cursor
+		m.bulk.Lock()
+		defer m.bulk.Unlock()
 		return m.commitWith(path, func(attached bool) error {
-			if err := m.replace(name, s, attached); err != nil {
+			if err := m.replace(t.name, s, attached); err != nil {
 				return err
 			}
-			return m.putPlace(name, to)
+			return m.putPlace(t.name, to)
 		})
 	})
 	if err != nil {
-		return from, false, err
+		return t.from, 0, err
 	}
-	return to, true, nil
+	return to, 0, nil
 }
 
 // withExport learns the file's tables in the sandbox, since a tenant has written its schema.

@@ -1,10 +1,13 @@
 package consumers
 
 import (
+	"cmp"
 	"database/sql/driver"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"time"
 
@@ -13,8 +16,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/database/feed"
 )
 
-// A page is an answer of GET /db/NAME/changes. It points into that.
+// A page is an answer of GET /db/NAME/changes.
 type page struct {
+	*spool
 	commits []commit
 	next    string
 	behind  int64
@@ -23,14 +27,17 @@ type page struct {
 
 // A commit has changes, unless it is an event.
 type commit struct {
-	cursor  string
-	time    time.Time
-	event   feed.Event
-	resync  bool
-	changes []change
+	cursor string
+	time   time.Time
+	event  feed.Event
+	resync bool
 	// altered is not nil if the event says all that it has done to tables.
 	altered []alteration
-	whole   jx.Raw // if the changes are not parsed
+
+	// Its JSON is part of a spool. changes is nil unless they have been parsed.
+	spool *spool
+	span
+	changes []change
 }
 
 // An alteration has no columns if it drops its table.
@@ -41,14 +48,16 @@ type alteration struct {
 
 // An alteredColumn has the values of the one that it was, if it is kept, and otherwise one value in all rows.
 type alteredColumn struct {
-	name, was string
-	kept      bool
-	value     driver.Value
+	column
+	was   string
+	kept  bool
+	value driver.Value
 }
 
 // A change has no columns if it deletes its row.
 type change struct {
 	table   string
+	inserts bool
 	key     driver.Value
 	columns string // see joinNames
 	values  []driver.Value
@@ -56,50 +65,48 @@ type change struct {
 
 // A parser shares the texts that most changes repeat.
 type parser struct {
-	withChanges bool
-	texts       map[string]string
-	names       []byte
-	key         []driver.Value
+	withoutValues bool
+	texts         map[string]string
+	names         []byte
+	key           []driver.Value
 }
 
-func parsePage(text []byte, withChanges bool) (p page, _ error) {
-	r := parser{withChanges: withChanges, texts: map[string]string{}}
-	err := jx.DecodeBytes(text).ObjBytes(func(d *jx.Decoder, field []byte) (err error) {
-		switch string(field) {
-		case "commits":
-			return d.Arr(func(d *jx.Decoder) error {
-				c, err := r.commit(d)
-				p.commits = append(p.commits, c)
-				return err
-			})
-		case "next":
-			p.next, err = d.Str()
-		case "behind":
-			p.behind, err = d.Int64()
-		case "on":
-			p.on, err = d.Bool()
-		default:
-			err = d.Skip()
+func parsePage(s *spool) (*page, error) {
+	var o outliner
+	var outline struct {
+		Commits []uint
+		Next    string
+		Behind  int64
+		On      bool
+	}
+	_, err := io.Copy(&o, s.reader(span{0, s.size}))
+	if err == nil {
+		err = json.Unmarshal(o.outline, &outline)
+	}
+	p := &page{s, make([]commit, len(outline.Commits)), outline.Next, outline.Behind, outline.On}
+	r := parser{texts: map[string]string{}}
+	for i := 0; i < len(p.commits) && err == nil; i++ {
+		if outline.Commits[i] >= uint(len(o.commits)) {
+			err = errors.New("a commit is no object")
+		} else {
+			p.commits[i], err = r.commit(s, o.commits[outline.Commits[i]])
 		}
-		return err
-	})
+	}
 	if err == nil && p.next == "" {
 		err = errors.New("it has no cursor")
 	}
 	if err != nil {
-		return p, fmt.Errorf("the answer is not a page of the feed: %w", err)
+		return nil, fmt.Errorf("the answer is not a page of the feed: %w", err)
 	}
 	return p, nil
 }
 
-func (r *parser) commit(d *jx.Decoder) (c commit, err error) {
-	if !r.withChanges {
-		if c.whole, err = d.Raw(); err != nil {
-			return c, err
-		}
-		d = jx.DecodeBytes(c.whole)
-	}
-	err = d.ObjBytes(func(d *jx.Decoder, field []byte) (err error) {
+// errEnough ends the parsing of a commit ahead of its changes.
+var errEnough = errors.New("the rest is not needed")
+
+func (r *parser) commit(s *spool, at span) (commit, error) {
+	c := commit{spool: s, span: at}
+	err := s.decoder(at).ObjBytes(func(d *jx.Decoder, field []byte) (err error) {
 		var text string
 		switch name := string(field); {
 		case name == "cursor":
@@ -113,13 +120,14 @@ func (r *parser) commit(d *jx.Decoder) (c commit, err error) {
 			c.event = feed.Event(text)
 		case name == "resync":
 			c.resync, err = d.Bool()
-		case name == "changes" && r.withChanges:
-			err = d.Arr(func(d *jx.Decoder) error {
-				change, err := r.change(d)
-				c.changes = append(c.changes, change)
-				return err
+		case name == "changes" && s.parsesChanges && s.file == nil:
+			err = r.changes(d, func(change *change) error {
+				c.changes = append(c.changes, *change)
+				return nil
 			})
-		case name == "tables" && r.withChanges:
+		case name == "changes" && c.cursor != "" && !c.time.IsZero():
+			err = errEnough
+		case name == "tables":
 			c.altered = []alteration{}
 			err = d.Arr(func(d *jx.Decoder) error {
 				a, err := parseAlteration(d)
@@ -131,7 +139,41 @@ func (r *parser) commit(d *jx.Decoder) (c commit, err error) {
 		}
 		return err
 	})
+	if errors.Is(err, errEnough) {
+		err = nil
+	}
 	return c, err
+}
+
+func (r *parser) changes(d *jx.Decoder, visit func(*change) error) error {
+	return d.Arr(func(d *jx.Decoder) error {
+		c, err := r.change(d)
+		if err != nil {
+			return err
+		}
+		return visit(&c)
+	})
+}
+
+// eachChange may leave out the columns and values, unless they are wanted.
+func (c *commit) eachChange(withValues bool, visit func(*change) error) (failed error) {
+	if c.changes != nil || c.event != "" {
+		for i := 0; i < len(c.changes) && failed == nil; i++ {
+			failed = visit(&c.changes[i])
+		}
+		return failed
+	}
+	r := parser{withoutValues: !withValues, texts: map[string]string{}}
+	err := c.spool.decoder(c.span).ObjBytes(func(d *jx.Decoder, field []byte) error {
+		if string(field) != "changes" {
+			return d.Skip()
+		}
+		return r.changes(d, func(c *change) error {
+			failed = visit(c)
+			return failed
+		})
+	})
+	return cmp.Or(failed, err)
 }
 
 func parseAlteration(d *jx.Decoder) (a alteration, _ error) {
@@ -155,7 +197,11 @@ func parseAlteration(d *jx.Decoder) (a alteration, _ error) {
 func (c *alteredColumn) parse(d *jx.Decoder, field string) (err error) {
 	switch field {
 	case "name":
-		c.name, err = d.Str()
+		c.Name, err = d.Str()
+	case "type":
+		c.Declared, err = d.Str()
+	case "collation":
+		c.Collation, err = d.Str()
 	case "was":
 		c.kept = true
 		c.was, err = d.Str()
@@ -183,10 +229,14 @@ func (r *parser) change(d *jx.Decoder) (c change, _ error) {
 			var table []byte
 			table, err = d.StrBytes()
 			c.table = r.intern(table)
+		case name == "op":
+			var op []byte
+			op, err = d.StrBytes()
+			c.inserts = string(op) == feed.Insert.String()
 		case name == "key":
 			r.key, err = r.row(d, r.key[:0])
 			c.key = keyOf(r.key)
-		case name == "new" && d.Next() != jx.Null:
+		case name == "new" && d.Next() != jx.Null && !r.withoutValues:
 			c.values, err = r.row(d, make([]driver.Value, 0, 8))
 			c.columns = r.intern(r.names)
 		default:

@@ -1,7 +1,6 @@
 package consumers
 
 import (
-	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -14,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/cluster/feeds"
 	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
@@ -61,6 +62,7 @@ func LoadKey(path string) (key []byte, made bool, _ error) {
 type sender struct {
 	Options
 	*store
+	pages  *pager
 	hook   Webhook
 	http   *http.Client
 	delays prometheus.Histogram
@@ -68,6 +70,13 @@ type sender struct {
 
 // Send posts each commit and event of all databases to a webhook, until ctx ends. It keeps its cursors in a file.
 func Send(ctx context.Context, o Options, hook Webhook, statePath string) error {
+	conns := http.DefaultTransport.(*http.Transport).Clone()
+	conns.MaxIdleConns, conns.MaxIdleConnsPerHost = maxAgain, maxAgain
+	defer conns.CloseIdleConnections()
+	return send(ctx, o, hook, statePath, conns)
+}
+
+func send(ctx context.Context, o Options, hook Webhook, statePath string, conns http.RoundTripper) error {
 	st, err := openStore(statePath, sendFile)
 	if err != nil {
 		return err
@@ -77,66 +86,78 @@ func Send(ctx context.Context, o Options, hook Webhook, statePath string) error 
 	if err != nil {
 		return err
 	}
-	conns := http.DefaultTransport.(*http.Transport).Clone()
-	conns.MaxIdleConnsPerHost = workers
-	defer conns.CloseIdleConnections()
-	s := &sender{Options: o, store: st, hook: hook, delays: newDelays(o.Registerer), http: &http.Client{
+	s := &sender{Options: o, store: st, pages: newPager(st.dir(), false), hook: hook, delays: newDelays(o.Registerer), http: &http.Client{
 		Transport: conns, Timeout: hook.Timeout,
 		// Following a redirect could turn the POST into a GET, which then succeeds.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
-	return follow(ctx, o, places, s.step)
+	return newFollower(o, places, func(v feeds.Version) place { return place{cursor: v.Start()} }, s.step).run(ctx)
 }
 
-func (s *sender) step(ctx context.Context, name string, at place, version string) (_ place, done bool, _ error) {
+func (s *sender) step(ctx context.Context, t task) (_ place, left int64, _ error) {
+	at := t.from
 	moveTo := func(to place) error {
-		err := s.commit(func() error { return s.putPlace(name, to) })
+		err := s.commit(func() error { return s.putPlace(t.name, to) })
 		if err == nil {
 			at = to
 		}
 		return err
 	}
-	text, err := s.Cluster.Changes(ctx, name, at.cursor, sendBatch)
-	if client.NotFound(err) && at.cursor == "" { // it was gone before anything was read
+	if at.version == "" && at.cursor != "" { // so that its deletion is posted, even if nothing else ever is
+		if err := moveTo(place{cursor: at.cursor, version: versionUnsure}); err != nil {
+			return at, 0, err
+		}
+	}
+	p, err := s.pages.fetch(ctx, t.turn, func(b client.Buffer) error { return s.Cluster.Changes(ctx, t.name, at.cursor, sendBatch, b) })
+	if client.NotFound(err) && at.cursor == "" { // it has never been listed as there
 		err = moveTo(place{})
-		return at, err == nil, err
+		return at, 0, err
 	} else if err != nil {
-		return at, false, err
+		return at, 0, err
 	}
-	p, err := parsePage(text, false)
-	if err != nil {
-		return at, false, err
-	}
+	defer p.close()
 	deleted := at.version == versionDeleted && p.next == at.cursor
-	for _, c := range p.commits {
-		if err := s.post(ctx, name, c); err != nil {
-			return at, false, err
-		} else if err := moveTo(place{c.cursor, versionUnsure}); err != nil {
-			return at, false, err
+	for i, c := range p.commits {
+		if err = s.post(ctx, t.name, c); err == nil {
+			err = moveTo(place{cursor: c.cursor, version: versionUnsure})
+		}
+		if err != nil {
+			if slices.ContainsFunc(p.commits[i:], func(c commit) bool { return c.event != "" }) { // which may skip numbers
+				return at, 0, err
+			}
+			return at, int64(len(p.commits)-i) + p.behind, err
 		}
 		s.delays.Observe(time.Since(c.time).Seconds())
 		deleted = c.event == feed.Deleted
 	}
 	if p.behind > 0 {
-		return at, false, nil
+		return at, p.behind, nil
 	} else if deleted {
-		version = versionDeleted
+		t.version = versionDeleted
 	}
-	err = moveTo(place{p.next, version})
-	return at, err == nil, err
+	err = moveTo(place{cursor: p.next, version: t.version})
+	return at, 0, err
 }
 
 func (s *sender) post(ctx context.Context, name string, c commit) error {
-	body := append(append(hrana.AppendString([]byte(`{"database":`), name), ','), bytes.TrimSpace(c.whole)[1:]...)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.hook.URL, bytes.NewReader(body))
+	head := string(append(hrana.AppendString([]byte(`{"database":`), name), ','))
+	text, rest := *c.spool, span{c.from + 1, c.to} // a copy, since a request may be read after its answer
+	body := func() (io.ReadCloser, error) {
+		return io.NopCloser(io.MultiReader(strings.NewReader(head), text.reader(rest))), nil
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.hook.URL, nil)
 	if err != nil {
 		return err
 	}
+	request.Body, _ = body()
+	request.GetBody, request.ContentLength = body, int64(len(head))+c.to-c.from-1
 	// An event that a reader finds of its cursor can share that with a commit.
 	id, now := strings.TrimSuffix(c.cursor+"-"+string(c.event), "-"), strconv.FormatInt(time.Now().Unix(), 10)
 	mac := hmac.New(sha256.New, s.hook.Key)
-	io.WriteString(mac, id+"."+now+".")
-	mac.Write(body)
+	io.WriteString(mac, id+"."+now+"."+head)
+	if _, err := io.Copy(mac, text.reader(rest)); err != nil {
+		return err
+	}
 	request.Header = http.Header{
 		"Content-Type": {"application/json"}, "Webhook-Id": {id}, "Webhook-Timestamp": {now},
 		"Webhook-Signature": {"v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))},

@@ -83,8 +83,9 @@ func (s *store) connect(path string, kind int64) error {
 	}
 	s.conn = conn.(*sqlite3.SQLiteConn)
 	var found, objects int64
-	err = s.query("SELECT application_id, (SELECT count(*) FROM sqlite_schema) FROM pragma_application_id",
-		func(row []driver.Value) { found, objects = row[0].(int64), row[1].(int64) })
+	err = cmp.Or( // a tenant's table can take the name of a pragma's function
+		s.query("PRAGMA application_id", func(row []driver.Value) { found = row[0].(int64) }),
+		s.query("SELECT count(*) FROM sqlite_schema", func(row []driver.Value) { objects = row[0].(int64) }))
 	if err != nil {
 		return err
 	} else if found != kind && (found != 0 || objects > 0) {
@@ -95,6 +96,9 @@ func (s *store) connect(path string, kind int64) error {
 		PRAGMA trusted_schema = OFF; PRAGMA secure_delete = FAST; PRAGMA temp_store = FILE; %s`, kind, createPlaces), nil)
 	return err
 }
+
+// dir is where the file is, and so has room for temporary ones.
+func (s *store) dir() string { return filepath.Dir(s.lock.Name()) }
 
 func (s *store) close() {
 	if s.forgetStatements(); s.conn != nil {
@@ -112,11 +116,17 @@ func (s *store) forgetStatements() {
 
 // exec is for a job.
 func (s *store) exec(sql string, args ...driver.Value) error {
+	_, err := s.change(sql, args...)
+	return err
+}
+
+// change is exec, and says how many rows it has changed.
+func (s *store) change(sql string, args ...driver.Value) (rows int64, _ error) {
 	stmt := s.statements[sql]
 	if stmt == nil {
 		prepared, err := s.conn.Prepare(sql)
 		if err != nil {
-			return err
+			return 0, err
 		} else if len(s.statements) == maxStatements {
 			s.forgetStatements()
 		}
@@ -127,11 +137,20 @@ func (s *store) exec(sql string, args ...driver.Value) error {
 	for i, v := range args {
 		s.args = append(s.args, driver.NamedValue{Ordinal: i + 1, Value: v})
 	}
-	_, err := stmt.ExecContext(context.Background(), s.args)
-	return err
+	result, err := stmt.ExecContext(context.Background(), s.args)
+	if err != nil {
+		return 0, err
+	}
+	return result.RowsAffected()
 }
 
-// query is likewise. row may run nothing.
+// finds reports whether a query has a row.
+func (s *store) finds(sql string, args ...driver.Value) (found bool, _ error) {
+	err := s.query(sql, func([]driver.Value) { found = true }, args...)
+	return found, err
+}
+
+// query is for a job too. row may run nothing.
 func (s *store) query(sql string, row func([]driver.Value), args ...driver.Value) error {
 	rows, err := s.conn.Query(sql, args)
 	if err != nil {
@@ -150,7 +169,7 @@ func (s *store) query(sql string, row func([]driver.Value), args ...driver.Value
 func (s *store) places() (map[string]place, error) {
 	places := map[string]place{}
 	err := s.query("SELECT name, cursor, version FROM "+placesTable, func(row []driver.Value) {
-		places[row[0].(string)] = place{row[1].(string), row[2].(string)}
+		places[row[0].(string)] = place{cursor: row[1].(string), version: row[2].(string)}
 	})
 	return places, err
 }
@@ -186,6 +205,13 @@ func (s *store) commit(work func() error) error {
 		}
 	}
 	return j.err
+}
+
+// commitAlone is commit for a job that runs only once.
+func (s *store) commitAlone(work func() error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	return s.transact(&job{work: work})
 }
 
 // commitWith is commit for a job that may read another file as the schema "export". It is told whether it can: SQLite

@@ -1,39 +1,19 @@
 package consumers
 
 import (
-	"crypto/sha256"
 	"database/sql/driver"
-	"encoding/hex"
-	"encoding/json"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// A mirror's table has the columns that any database's table of that name has, for as long as one does. They have no
-// types, which would convert the values of a database that declares others.
-
-const (
-	schemasTable  = "_flotilla_schemas"
-	createSchemas = "CREATE TABLE IF NOT EXISTS " + schemasTable + "(id TEXT PRIMARY KEY, tables TEXT NOT NULL);" +
-		"CREATE INDEX IF NOT EXISTS " + placesTable + "_by_schema ON " + placesTable + "(schema)"
-)
-
-// A layout has the columns of tables, by the names that they have in the mirror.
-type layout map[string][]string
-
-func (l layout) has(table, column string) (hasTable, hasColumn bool) {
-	for name, columns := range l {
-		if sqltext.SameName(name, table) {
-			return true, slices.ContainsFunc(columns, func(c string) bool { return sqltext.SameName(c, column) })
-		}
-	}
-	return false, false
-}
+// This file has the rows of a mirror's tables. columns.go has their definitions.
 
 // columnName adds an underscore to a name that the mirror has taken, or that another would get so.
 func columnName(name string) string {
@@ -63,105 +43,88 @@ func splitNames(joined string) (names []string) {
 // tables has the jobs of a mirror's store.
 type tables struct {
 	*store
+	logger  *slog.Logger
+	evicted func(database string) // is told of one whose rows a job may have removed, for another's sake
+	untidy  map[string]bool       // the tables that may have columns or lack types, needlessly
+	tidier  work.Bell
+
 	writes map[[2]string]string // by table and columns
 	row    []driver.Value
 }
 
-func openTables(s *store) (*tables, error) {
-	_, err := s.conn.Exec(createSchemas, nil)
-	return &tables{store: s, writes: map[[2]string]string{}}, err
+func openTables(s *store, logger *slog.Logger, evicted func(database string)) (*tables, error) {
+	t := &tables{store: s, logger: logger, evicted: evicted, untidy: map[string]bool{}, tidier: work.NewBell(), writes: map[[2]string]string{}}
+	if _, err := s.conn.Exec(createSchemas, nil); err != nil {
+		return nil, err
+	}
+	return t, s.query("SELECT name FROM sqlite_schema WHERE type = 'table' AND instr(sql, ?)",
+		func(row []driver.Value) { t.markUntidy(row[0].(string)) }, firstColumns)
 }
 
-// replaceInto begins a statement that writes rows with these columns.
-func replaceInto(table, columns string) string {
-	sql := "REPLACE INTO main." + sqltext.Quoted(table) + "(_database, _key"
+// insertInto begins a statement that writes rows with these columns. It replaces none, so a conflict in a user's index is an error.
+func insertInto(table, columns string) string {
+	sql := "INSERT INTO main." + sqltext.Quoted(table) + "(_database, _key"
 	for _, name := range splitNames(columns) {
 		sql += ", " + sqltext.Quoted(name)
 	}
 	return sql + ") "
 }
 
+// write inserts a row, or deletes it if there are no columns.
 func (t *tables) write(database string, c *change) error {
 	sql, known := t.writes[[2]string{c.table, c.columns}]
 	if !known && c.columns == "" {
-		sql = "DELETE FROM " + sqltext.Quoted(c.table) + " WHERE _database = ? AND _key = ?"
+		sql = "DELETE FROM main." + sqltext.Quoted(c.table) + " WHERE _database = ? AND _key = ?"
 	} else if !known {
-		sql = replaceInto(c.table, c.columns) + "VALUES (?, ?" + strings.Repeat(", ?", len(c.values)) + ")"
+		sql = insertInto(c.table, c.columns) + "VALUES (?, ?" + strings.Repeat(", ?", len(c.values)) + ")"
 	}
-	if !known && len(t.writes) < maxStatements {
+	if !known && len(t.writes) == maxStatements {
+		clear(t.writes)
+	}
+	if !known {
 		t.writes[[2]string{c.table, c.columns}] = sql
 	}
 	t.row = append(append(t.row[:0], database, c.key), c.values...)
 	return t.exec(sql, t.row...)
 }
 
-// apply makes a commit's deletions first, since the mirror takes the keys 1 and 1.0 for the same.
-func (t *tables) apply(database string, commits []commit) error {
-	for _, commit := range commits {
-		if len(commit.altered) > 0 {
-			if err := t.alter(database, commit.altered); err != nil {
-				return err
-			}
-		}
-		for _, deletions := range []bool{true, false} {
-			for i := range commit.changes {
-				if c := &commit.changes[i]; (c.columns == "") != deletions {
-					continue
-				} else if err := t.write(database, c); err != nil {
-					return err
-				}
-			}
-		}
+// advance moves the place of a database that has rows in the mirror.
+func (t *tables) advance(database string, to place) error {
+	rows, err := t.change("UPDATE "+placesTable+" SET cursor = ?, version = ? WHERE name = ? AND schema NOT NULL", to.cursor, to.version, database)
+	if err == nil && rows == 0 {
+		return errEvicted
 	}
-	return nil
+	return err
 }
 
-// layouts returns those that a query gives.
-func (t *tables) layouts(where string, args ...driver.Value) (found map[string]layout, damage error) {
-	found = map[string]layout{}
-	err := t.query("SELECT id, tables FROM "+schemasTable+where, func(row []driver.Value) {
-		var l layout
-		if err := json.Unmarshal([]byte(row[1].(string)), &l); err != nil {
-			damage = err
+// apply first deletes all rows that a commit has changed. So no order of them can break a user's unique index that holds
+// before and after, nor the mirror's own, which takes the keys 1 and 1.0 for the same.
+func (t *tables) apply(database string, commits []commit) (err error) {
+	for i := 0; i < len(commits) && err == nil; i++ {
+		if altered := commits[i].altered; len(altered) > 0 {
+			err = t.alter(database, altered)
+			continue
 		}
-		found[row[0].(string)] = l
-	}, args...)
-	if err != nil {
-		return nil, err
-	}
-	return found, damage
-}
-
-// relayout gives a database the layout that change makes of a copy of its own. Nil is for one that leaves the mirror.
-func (t *tables) relayout(database string, change func(layout) (layout, error)) error {
-	former, err := t.layouts(" WHERE id = (SELECT schema FROM "+placesTable+" WHERE name = ?)", database)
-	if err != nil {
-		return err
-	}
-	l := layout{}
-	for _, was := range former { // of which there is one at most
-		maps.Copy(l, was)
-	}
-	var id driver.Value
-	if l, err = change(l); err == nil && l != nil {
-		text, _ := json.Marshal(l) // it has nothing that can fail
-		sum := sha256.Sum256(text)
-		id = hex.EncodeToString(sum[:16])
-		err = t.exec("INSERT OR IGNORE INTO "+schemasTable+" VALUES (?, ?)", id, string(text))
-	}
-	if err == nil {
-		err = t.exec("INSERT INTO "+placesTable+" VALUES (?1, '', '', ?2) ON CONFLICT DO UPDATE SET schema = ?2", database, id)
-	}
-	for id, was := range former {
+		err = commits[i].eachChange(false, func(c *change) error {
+			if c.inserts {
+				return nil
+			}
+			return t.write(database, &change{table: c.table, key: c.key})
+		})
 		if err == nil {
-			err = t.retire(id, was)
+			err = commits[i].eachChange(true, func(c *change) error {
+				if c.columns == "" {
+					return nil
+				}
+				return t.write(database, c)
+			})
 		}
 	}
 	return err
 }
 
 func (t *tables) empty(database, table string) error {
-	return t.exec("DELETE FROM "+sqltext.Quoted(table)+" WHERE _database = ?", database)
+	return t.exec("DELETE FROM main."+sqltext.Quoted(table)+" WHERE _database = ?", database)
 }
 
 // alter follows a migration in place.
@@ -182,31 +145,29 @@ func (t *tables) alter(database string, altered []alteration) error {
 	})
 }
 
-// alterColumns returns the names that the table has now. A database's rows are NULL in all other columns, before and after.
-func (t *tables) alterColumns(database string, a alteration, had []string) (names []string, _ error) {
-	among := func(names []string, name string) bool {
-		return slices.ContainsFunc(names, func(other string) bool { return sqltext.SameName(other, name) })
-	}
+// alterColumns returns those that the table has now. A database's rows are NULL in all others, before and after.
+func (t *tables) alterColumns(database string, a alteration, had []column) (columns []column, _ error) {
 	var sets []string
 	var args []driver.Value
+	unused := byName(had)
 	for _, c := range a.columns {
-		name := columnName(c.name)
-		switch names = append(names, name); {
-		case c.kept && !sqltext.SameName(c.name, c.was):
+		name := columnName(c.Name)
+		_, reused := unused[sqltext.Upper(name)]
+		delete(unused, sqltext.Upper(name))
+		switch columns = append(columns, column{name, c.Type}); {
+		case c.kept && !sqltext.SameName(c.Name, c.was):
 			sets = append(sets, sqltext.Quoted(name)+" = "+sqltext.Quoted(columnName(c.was)))
-		case !c.kept && (c.value != nil || among(had, name)):
+		case !c.kept && (c.value != nil || reused):
 			sets, args = append(sets, sqltext.Quoted(name)+" = ?"), append(args, c.value)
 		}
 	}
-	for _, name := range had {
-		if !among(names, name) {
-			sets = append(sets, sqltext.Quoted(name)+" = NULL")
-		}
+	for _, name := range slices.Sorted(maps.Keys(unused)) {
+		sets = append(sets, sqltext.Quoted(name)+" = NULL")
 	}
-	if err := t.widen(a.table, names); err != nil || len(sets) == 0 {
-		return names, err
+	if err := t.widen(database, a.table, columns); err != nil || len(sets) == 0 {
+		return columns, err
 	}
-	return names, t.exec("UPDATE "+sqltext.Quoted(a.table)+" SET "+strings.Join(sets, ", ")+" WHERE _database = ?", append(args, database)...)
+	return columns, t.exec("UPDATE main."+sqltext.Quoted(a.table)+" SET "+strings.Join(sets, ", ")+" WHERE _database = ?", append(args, database)...)
 }
 
 // replace gives a database the rows of a snapshot, which may be nil. attached is as for [store.commitWith].
@@ -223,10 +184,12 @@ func (t *tables) replace(database string, s *feed.Snapshot, attached bool) error
 		l := layout{}
 		for _, shape := range s.Shapes {
 			c := change{table: validName(shape.Table), columns: joinNames(shape.Columns)}
-			l[c.table] = splitNames(c.columns)
-			err := t.widen(c.table, l[c.table])
+			for i, name := range splitNames(c.columns) {
+				l[c.table] = append(l[c.table], column{name, s.Types(shape)[i]})
+			}
+			err := t.widen(database, c.table, l[c.table])
 			if err == nil && attached && len(shape.Key) <= 1 {
-				err = t.exec(replaceInto(c.table, c.columns)+selectExported(shape), database)
+				err = t.exec(insertInto(c.table, c.columns)+selectExported(shape), database)
 			} else if err == nil {
 				err = t.copyRows(database, s, shape, c)
 			}
@@ -266,51 +229,4 @@ func (t *tables) copyRows(database string, s *feed.Snapshot, shape *feed.Shape, 
 		c.key = keyOf(key)
 		return t.write(database, &c)
 	})
-}
-
-func (t *tables) widen(table string, columns []string) error {
-	quoted, present := sqltext.Quoted(table), map[string]bool{}
-	err := t.exec("CREATE TABLE IF NOT EXISTS " + quoted + "(_database TEXT, _key, PRIMARY KEY (_database, _key)) WITHOUT ROWID")
-	if err == nil {
-		err = t.query("PRAGMA table_info("+quoted+")", func(row []driver.Value) { present[sqltext.Upper(row[1].(string))] = true })
-	}
-	for _, column := range columns {
-		if folded := sqltext.Upper(column); err == nil && !present[folded] {
-			present[folded], err = true, t.exec("ALTER TABLE "+quoted+" ADD "+sqltext.Quoted(column))
-		}
-	}
-	return err
-}
-
-// retire drops what only one layout had, once no database has that.
-func (t *tables) retire(id string, l layout) error {
-	inUse := false
-	err := t.query("SELECT 1 FROM "+placesTable+" WHERE schema = ? LIMIT 1", func([]driver.Value) { inUse = true }, id)
-	if err != nil || inUse {
-		return err
-	} else if err := t.exec("DELETE FROM "+schemasTable+" WHERE id = ?", id); err != nil {
-		return err
-	}
-	rest, err := t.layouts("")
-	if err != nil {
-		return err
-	}
-	for _, table := range slices.Sorted(maps.Keys(l)) {
-		for _, column := range l[table] {
-			var keepTable, keepColumn bool
-			for _, other := range rest {
-				hasTable, hasColumn := other.has(table, column)
-				keepTable, keepColumn = keepTable || hasTable, keepColumn || hasColumn
-			}
-			if !keepTable {
-				err = t.exec("DROP TABLE IF EXISTS main." + sqltext.Quoted(table))
-			} else if !keepColumn {
-				err = t.exec("ALTER TABLE " + sqltext.Quoted(table) + " DROP " + sqltext.Quoted(column))
-			}
-			if err != nil && t.conn.AutoCommit() { // any other error is of a user's index or view that needs the column
-				return err
-			}
-		}
-	}
-	return nil
 }

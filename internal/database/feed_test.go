@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -89,7 +90,7 @@ func (f *follower) next(limit int) (commits []feedCommit, behind int) {
 	tb := f.h.tb
 	tb.Helper()
 	source := feed.Source{
-		Group: f.group, Fleet: *f.h.m.options.FleetFeed(), Now: time.Now().Add(f.ahead), Large: true,
+		Group: f.group, Fleet: *f.h.m.options.FleetFeed(), Now: time.Now().Add(f.ahead), Room: math.MaxInt64,
 		Query: func(stmts ...hrana.Statement) ([]hrana.Result, error) {
 			return f.h.steps(Call{Group: f.group, System: true, ReadOnly: true, FeedOrder: feed.Reading}, stmts...)
 		},

@@ -2,9 +2,9 @@ package database
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -18,7 +18,8 @@ type feeding struct {
 
 // prepare comes before each call that is in no transaction. It returns the connection's size limit, given the tenant's.
 func (f *feeding) prepare(t *tenant, sizeLimit int64) (_ int64, err error) {
-	if fleet := t.m.options.FleetFeed(); !f.opened || fleet.Edition != f.edition {
+	upgraded := f.recorder != nil && !f.recorder.Fifth && t.m.options.Allows(format.Fifth)
+	if fleet := t.m.options.FleetFeed(); !f.opened || fleet.Edition != f.edition || upgraded && !t.sharing.isOpen() {
 		f.close()
 		if !t.leadership.System() {
 			f.recorder, err = feed.Open(t.conn, feedDatabase(t), *fleet)
@@ -58,7 +59,8 @@ func (f *feeding) finish(t *tenant, r *run) error {
 		return nil
 	}
 	f.close()
-	return feed.Obey(t.conn, feedDatabase(t), *t.m.options.FleetFeed(), t.sizeLimit(), r.j.FeedOrder, r.j.actor())
+	err := feed.Obey(t.conn, feedDatabase(t), *t.m.options.FleetFeed(), t.sizeLimit(), r.j.FeedOrder, r.j.actor())
+	return cmp.Or(t.judge(r.j), err) // since an order can take long
 }
 
 func (c *Call) readsFeed() bool  { return c.System && c.FeedOrder == feed.Reading }
@@ -73,8 +75,8 @@ func (c *Call) actor() string {
 
 func feedDatabase(t *tenant) feed.Database {
 	return feed.Database{
-		Group: t.group, Rescued: t.settings.Origin.Group != 0,
-		Disk: feedDisk{t}, Memory: t.m.options.pool.Node, Now: time.Now,
+		Group: t.group, Rescued: t.settings.Origin.Group != 0, Fifth: t.m.options.Allows(format.Fifth),
+		Disk: feedDisk{t}, Memory: t.m.options.pool.Node, Now: t.m.options.FeedClock,
 	}
 }
 
@@ -82,4 +84,5 @@ func feedDatabase(t *tenant) feed.Database {
 type feedDisk struct{ t *tenant }
 
 func (d feedDisk) LimitSize(bytes int64) error { return d.t.keys.LimitSize(bytes) }
+func (d feedDisk) Size() int64                 { return d.t.head.Size() }
 func (d feedDisk) Full() bool                  { return d.t.leadership.Admit(true) == multiraft.ErrDiskFull }

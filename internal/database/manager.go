@@ -69,6 +69,8 @@ type Options struct {
 	Allows func(format.Version) bool
 	// FleetFeed returns the setting of the change feed for all databases, which is not nil and is never changed (none).
 	FleetFeed func() *feed.Setting
+	// FeedClock is [feed.Database.Now] (the wall clock).
+	FeedClock func() (_ time.Time, sure bool)
 	// MaxCallTime bounds the statements of one call together (30 s).
 	MaxCallTime time.Duration
 	// TransactionTimeout is how long a transaction may sit idle while a writer waits for it
@@ -139,6 +141,9 @@ func (o Options) withDefaults() Options {
 	if o.FleetFeed == nil {
 		none := new(feed.Setting)
 		o.FleetFeed = func() *feed.Setting { return none }
+	}
+	if o.FeedClock == nil {
+		o.FeedClock = func() (time.Time, bool) { return time.Now(), true }
 	}
 	if o.MayStage == nil {
 		o.MayStage = func() bool { return false }

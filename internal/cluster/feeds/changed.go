@@ -5,9 +5,12 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -15,17 +18,20 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 )
 
 // Every replica reports, and not only the leader. So no change is missed because a node has died with the news.
 
-const callChanged rpc.Method[place, excerpt] = "feed-changed"
+const callChanged rpc.Method[request, excerpt] = "feed-changed"
 
 const (
 	// A silent node adds nodePatience to a request, or listPatience if it is asked for all that it has.
 	nodePatience, listPatience = time.Second, 15 * time.Second
 	fanOut                     = 64
+	// pageRows keeps a node's answer to a few megabytes.
+	pageRows = 20_000
 	// A request that waits asks all nodes again after minPause, or in a large cluster after pausePerNode for each.
 	minPause, pausePerNode = 200 * time.Millisecond, 5 * time.Millisecond
 )
@@ -43,9 +49,26 @@ type Changes struct {
 	Next      string    `json:"next"`
 	// Complete says that all are listed, changed or not. One that is not may have been deleted.
 	Complete bool `json:"complete"`
-	// SilentNodes have not answered. A commit is missed only while two of its replicas are on those, as in the SilentCells.
+	// SilentNodes have not answered. SilentCells have enough of those for a commit that no other node has.
 	SilentNodes []string `json:"silent_nodes,omitempty"`
 	SilentCells []int    `json:"silent_cells,omitempty"`
+	// Certain says that there is no such cell. A node of release 0.2 names only one that is wholly silent, and never sets this.
+	Certain bool `json:"certain"`
+}
+
+// MayLackCommits reports whether some may have been made that it does not show.
+func (c *Changes) MayLackCommits() bool {
+	return !c.Certain && (len(c.SilentCells) > 0 || len(c.SilentNodes) > 1)
+}
+
+// Start returns the cursor ahead of all that the listed database has, or "" if it may be deleted. Unlike "", that has its
+// reader told of a deletion.
+func (v Version) Start() string {
+	group, _, _ := strings.Cut(v.Version, ".")
+	if id, err := strconv.ParseUint(group, 16, 64); err == nil {
+		return feed.Cursor{Group: id}.Text(v.Name)
+	}
+	return ""
 }
 
 // A mark is how far a consumer has read each node's ledger, by a checksum of the node's name.
@@ -82,11 +105,11 @@ func parseMark(text string) (mark, error) {
 	return m, nil
 }
 
-func (f *Feeds) changedHere(_ context.Context, p place) (excerpt, error) {
+func (f *Feeds) changedHere(_ context.Context, q request) (excerpt, error) {
 	if err := f.members.Check(); err != nil {
 		return excerpt{}, err
 	}
-	return f.ledger.after(p), nil
+	return f.ledger.after(q), nil
 }
 
 // Changed lists the databases in a pattern that may have changed since an earlier answer. While there are none it asks
@@ -97,9 +120,7 @@ func (f *Feeds) Changed(ctx, waiting context.Context, after string, match auth.P
 		return Changes{}, err
 	}
 	for {
-		v := f.members.View()
-		// What only a lost node has is lost with it, so its silence hides nothing.
-		nodes := slices.DeleteFunc(slices.Clone(v.Members()), func(n topology.Node) bool { return n.Lost })
+		v, nodes := f.members.View(), f.present()
 		var excerpts []*excerpt
 		complete := after == "" || m.edition != v.Feed.Edition
 		if !complete {
@@ -109,9 +130,13 @@ func (f *Feeds) Changed(ctx, waiting context.Context, after string, match auth.P
 		if complete {
 			excerpts, m.places = f.collect(ctx, nodes, nil, listPatience), nil
 		}
-		c := Changes{Databases: merge(excerpts, match, v.Feed.Edition), Complete: complete}
-		c.SilentNodes, c.SilentCells = silent(nodes, excerpts)
-		m = m.advanced(nodes, excerpts, v.Feed.Edition)
+		majority, witnesses := v.Replicas/2+1, 1
+		if complete {
+			witnesses = min(majority, len(nodes))
+		}
+		c := Changes{Databases: merge(excerpts, witnesses, match, v.Feed.Edition), Complete: complete}
+		c.SilentNodes, c.SilentCells = silent(nodes, excerpts, majority)
+		c.Certain, m = len(c.SilentCells) == 0, m.advanced(nodes, excerpts, v.Feed.Edition)
 		if complete || len(c.Databases) > 0 || !work.Sleep(waiting, max(minPause, time.Duration(len(nodes))*pausePerNode)) {
 			c.Next = m.text()
 			return c, nil
@@ -127,15 +152,43 @@ func (f *Feeds) collect(ctx context.Context, nodes []topology.Node, places map[u
 		if places != nil && !known {
 			p.Serial = 1 // which no node can go on from, without its Boot
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		if f.Down(n.Name) {
-			return
-		} else if x, err := callChanged.Call(ctx, f.Peers, n.Name, p); err == nil {
-			excerpts[i] = &x
-		}
+		mates := topology.Names(f.members.View().Cell(n.Cell))
+		excerpts[i] = readPages(p, func(q request) (excerpt, error) {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			if f.Down(n.Name) { // then a direct call, which is the last resort, would only wait
+				return f.askVia(ctx, mates, n.Name, q)
+			}
+			return callChanged.CallAround(ctx, f.Peers, n.Name, mates, q)
+		})
 	})
 	return excerpts
+}
+
+// askVia reaches a node from which only this one is cut off.
+func (f *Feeds) askVia(ctx context.Context, mates []string, node string, q request) (x excerpt, err error) {
+	err = rpc.ErrUnreachable
+	for _, via := range mates {
+		if errors.Is(err, rpc.ErrUnreachable) && via != f.Self.Name && !f.Down(via) {
+			x, err = callChanged.CallVia(ctx, f.Peers, via, node, q)
+		}
+	}
+	return x, err
+}
+
+// readPages returns all that follows a place in a node's ledger, or nil if some of it is not to be had.
+func readPages(p place, ask func(request) (excerpt, error)) *excerpt {
+	var rows []row
+	for q := (request{place: p, Limit: pageRows}); ; q.All = (p == place{}) {
+		x, err := ask(q)
+		if err != nil || x.Lost && q.All {
+			return nil
+		}
+		if rows, q.place = append(rows, x.Rows...), x.Place; !x.More {
+			x.Rows = rows
+			return &x
+		}
+	}
 }
 
 func (m mark) advanced(nodes []topology.Node, excerpts []*excerpt, edition int64) mark {
@@ -151,15 +204,25 @@ func (m mark) advanced(nodes []topology.Node, excerpts []*excerpt, edition int64
 	return next
 }
 
-// merge takes the furthest replica of each group. A name can have two groups for a while, of which one is gone.
-func merge(excerpts []*excerpt, match auth.Pattern, edition int64) []Version {
-	byGroup := map[uint64]row{}
-	for _, x := range excerpts {
+// merge takes the furthest replica of each group. A name can have two groups for a while, of which one is gone. A group
+// that fewer nodes than witnesses report may be deleted, since those may have been away.
+func merge(excerpts []*excerpt, witnesses int, match auth.Pattern, edition int64) []Version {
+	type report struct {
+		row
+		nodes, lastNode int
+	}
+	byGroup := map[uint64]report{}
+	for node, x := range excerpts {
 		for i := 0; x != nil && i < len(x.Rows); i++ {
 			r := x.Rows[i]
-			if known, found := byGroup[r.Group]; !found || !known.Gone && (r.Gone || r.isAfter(known)) {
-				byGroup[r.Group] = r
+			known, found := byGroup[r.Group]
+			if !found || !known.Gone && (r.Gone || r.isAfter(known.row)) {
+				known.row = r
 			}
+			if !found || known.lastNode != node { // a row that changes can be in two of a node's pages
+				known.nodes, known.lastNode = known.nodes+1, node
+			}
+			byGroup[r.Group] = known
 		}
 	}
 	versions := make([]Version, 0, len(byGroup))
@@ -168,7 +231,7 @@ func merge(excerpts []*excerpt, match auth.Pattern, edition int64) []Version {
 			continue
 		}
 		v := Version{Name: r.Name}
-		if !r.Gone {
+		if !r.Gone && r.nodes >= witnesses {
 			v.Version = r.versionText(edition)
 		}
 		versions = append(versions, v)
@@ -177,15 +240,17 @@ func merge(excerpts []*excerpt, match auth.Pattern, edition int64) []Version {
 	return versions
 }
 
-func silent(nodes []topology.Node, excerpts []*excerpt) (names []string, cells []int) {
-	heard := map[int]bool{}
+// silent names a cell if a majority of some database's replicas may be on its silent nodes.
+func silent(nodes []topology.Node, excerpts []*excerpt, majority int) (names []string, cells []int) {
+	size, unheard := map[int]int{}, map[int]int{}
 	for i, n := range nodes {
-		if heard[n.Cell] = heard[n.Cell] || excerpts[i] != nil; excerpts[i] == nil {
+		if size[n.Cell]++; excerpts[i] == nil {
 			names = append(names, n.Name)
+			unheard[n.Cell]++
 		}
 	}
-	for cell, answered := range heard {
-		if !answered {
+	for cell, count := range unheard {
+		if count >= min(majority, size[cell]) {
 			cells = append(cells, cell)
 		}
 	}

@@ -5,6 +5,7 @@
 package feeds
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
-	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/database/feed"
@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	// Beyond these bounds, reads queue at the node. A large one can take 40 MB.
+	// Beyond these bounds, reads queue at the node. A large one can take 40 MB until it has its entry.
 	maxReads, maxLargeReads = 64, 2
 	// maxRoutes bounds those that are remembered.
 	maxRoutes = 1 << 17
@@ -41,23 +41,29 @@ type Feeds struct {
 	*env.Env
 	members *members.Members
 	groups  *remote.Groups
+	clock   *Clock
 	ledger  ledger
 
 	reads, largeReads work.Slots
+	// awaits are this node's calls that wait at a leader, and awaited those that wait here.
+	awaits, awaited work.Slots
+	held            shares
 
 	mu     sync.Mutex
 	routes map[string]route.Route // by name, until a call fails
 }
 
 // New returns a node's part, which answers other nodes from now on. changed is the node's own list of changed groups.
-func New(m *members.Members, groups *remote.Groups, changed func(all bool) (groups []uint64, every bool)) *Feeds {
+func New(m *members.Members, groups *remote.Groups, clock *Clock, changed func(all bool) (groups []uint64, every bool)) *Feeds {
 	f := &Feeds{
-		Env: m.Env, members: m, groups: groups, routes: map[string]route.Route{},
+		Env: m.Env, members: m, groups: groups, clock: clock, routes: map[string]route.Route{},
 		reads: make(work.Slots, maxReads), largeReads: make(work.Slots, maxLargeReads),
+		awaits: make(work.Slots, maxAwaits), awaited: make(work.Slots, maxAwaited),
 	}
 	f.ledger.start(m.Env.Host, changed)
 	callChanged.Handle(f.Peers, f.changedHere)
 	callAwait.Handle(f.Peers, f.awaitHere)
+	callTell.Handle(f.Peers, f.tellHere)
 	return f
 }
 
@@ -91,32 +97,6 @@ func (f *Feeds) refresh(ctx context.Context, s feed.Setting) error {
 		return err
 	}
 	return f.check()
-}
-
-// SetAll gives a setting to all databases, present and future. Each takes it with its next commit, or when its feed is next read.
-func (f *Feeds) SetAll(ctx context.Context, s feed.Setting) error {
-	if err := f.refresh(ctx, s); err != nil {
-		return err
-	}
-	err := f.members.Amend(ctx, func(t *topology.Topology) error {
-		// Databases keep their editions through a recovery or a rescue of the root, which takes the count back.
-		s.Edition = max(t.Feed.Edition+1, f.Wall().UnixMicro())
-		t.Feed = s
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	var running []string
-	for _, n := range f.members.View().Members() {
-		if !f.Down(n.Name) {
-			running = append(running, n.Name)
-		}
-	}
-	if err := f.members.Spread(ctx, running); err != nil {
-		return fmt.Errorf("%w: the setting is made, but some nodes may go by the last one until they hear of it: %v", outcome.ErrUnknown, err)
-	}
-	return nil
 }
 
 // Set gives a setting to one database.
@@ -165,12 +145,14 @@ func (f *Feeds) order(ctx context.Context, name string, r route.Route, o feed.Or
 	}
 	o.Fleet = f.All()
 	db := systemsql.DB(func(c database.Call, done func(database.Reply)) {
-		c.FeedOrder, c.Actor = o.Encode(), actor
+		c.FeedOrder, c.Actor, c.Token = o.Encode(), actor, auth.Caller(ctx)
 		f.Router.SubmitTo(r, c, done)
 	})
 	_, err := db.Steps(ctx, hrana.SQL("BEGIN IMMEDIATE"), hrana.SQL("COMMIT"))
 	if errors.Is(err, systemsql.ErrNoDatabase) {
 		return errMoved(name)
+	} else if errors.Is(err, outcome.ErrNotApplied) { // as when the leader has found that the token has ended
+		return cmp.Or(auth.Standing(ctx), err)
 	}
 	return refusalOf(err)
 }

@@ -142,20 +142,38 @@ type excerpt struct {
 	Rows  []row `json:"rows"`
 	Place place `json:"place"`
 	Lost  bool  `json:"lost,omitempty"`
+	// More says that the Limit was reached, and Place is only that of the last row.
+	More bool `json:"more,omitempty"`
 }
 
-// after returns what has changed since a place. For the zero place that is all replicas.
-func (l *ledger) after(p place) excerpt {
+// A request asks for what has changed since a place. For the zero place that is all replicas.
+type request struct {
+	place
+	// Limit bounds the rows, unless it is zero. A node of release 0.2 ignores it.
+	Limit int `json:"limit,omitempty"`
+	// All goes on with a list of all replicas.
+	All bool `json:"all,omitempty"`
+}
+
+func (l *ledger) after(q request) excerpt {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.refresh(0)
-	x, all := excerpt{Place: l.now}, p == place{}
-	if x.Lost = !all && (p.Boot != l.now.Boot || p.Serial < l.forgotten || p.Serial > l.now.Serial); x.Lost {
+	x, first := excerpt{Place: l.now}, q.place == place{}
+	if x.Lost = !first && (q.Boot != l.now.Boot || q.Serial < l.forgotten && !q.All || q.Serial > l.now.Serial); x.Lost {
 		return x
 	}
-	for e := l.lines.Back(); e != nil && e.Value.(*line).serial > p.Serial; e = e.Prev() {
-		if r := e.Value.(*line).row; !all || !r.Gone {
-			x.Rows = append(x.Rows, r)
+	var from *list.Element
+	for e := l.lines.Back(); e != nil && e.Value.(*line).serial > q.Serial; e = e.Prev() {
+		from = e
+	}
+	for e := from; e != nil; e = e.Next() {
+		next := e.Value.(*line)
+		if x.More = q.Limit > 0 && len(x.Rows) == q.Limit; x.More {
+			x.Place.Serial = next.serial - 1
+			break
+		} else if !first || !next.Gone {
+			x.Rows = append(x.Rows, next.row)
 		}
 	}
 	return x

@@ -2,8 +2,12 @@ package feeds
 
 import (
 	"container/list"
+	"encoding/json"
+	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -16,7 +20,7 @@ func listed(replicas ...multiraft.Status) string {
 		l.note(1, &s)
 		excerpts = append(excerpts, &excerpt{Rows: []row{l.byGroup[1].Value.(*line).row}})
 	}
-	return merge(excerpts, "", 0)[0].Version
+	return merge(excerpts, 1, "", 0)[0].Version
 }
 
 // A consumer that has read a database at one version does not read it again while that is listed.
@@ -28,6 +32,69 @@ func TestANewCommitNeverHasAVersionThatWasListedBeforeIt(t *testing.T) {
 	} {
 		if before, after := listed(leader(11), other), listed(leader(12), other); before == after {
 			t.Errorf("%s: the version stays %s", name, before)
+		}
+	}
+}
+
+// A node of many replicas, all of which it lists whenever it is asked.
+type replicas map[uint64]*multiraft.Status
+
+func (r replicas) EachStatus(groups []uint64, visit func(uint64, *multiraft.Status)) {
+	for _, group := range groups {
+		visit(group, r[group])
+	}
+}
+
+func TestTheListOfAllReplicasComesInPages(t *testing.T) {
+	const count = 300_000
+	held, changed := replicas{}, []uint64{}
+	for group := range uint64(count) {
+		held[group] = &multiraft.Status{Config: multiraft.Config{Name: fmt.Sprintf("%063d", group)}}
+		changed = append(changed, group)
+	}
+	var l ledger
+	l.start(held, func(bool) ([]uint64, bool) { return changed, false })
+	x := readPages(place{}, func(q request) (excerpt, error) {
+		x := l.after(q)
+		if text, _ := json.Marshal(x); len(text) > 4<<20 {
+			t.Fatalf("an answer has %d bytes", len(text))
+		}
+		changed = []uint64{0, count - 1} // one that has been listed, and one that has not
+		held[0].LastIndex++
+		held[count-1].LastIndex++
+		return x, nil
+	})
+	if all := merge([]*excerpt{x}, 1, "", 0); len(all) != count {
+		t.Errorf("it lists %d", len(all))
+	}
+	if rest := l.after(request{place: x.Place}); len(rest.Rows) != 2 {
+		t.Errorf("afterwards it lists %d", len(rest.Rows))
+	}
+	if twice := merge([]*excerpt{x}, 2, "", 0); twice[0].Version != "" {
+		t.Error("a node that has listed a replica twice counts as two")
+	}
+}
+
+func TestADatabaseThatOnlyOneNodeListsMayBeDeleted(t *testing.T) {
+	kept, stale := row{Name: "kept", Group: 1}, row{Name: "stale", Group: 2}
+	all := merge([]*excerpt{{Rows: []row{kept}}, nil, {Rows: []row{stale, kept}}}, 2, "", 0)
+	if all[0].Version == "" || all[1] != (Version{Name: "stale"}) {
+		t.Errorf("it lists %v", all)
+	}
+}
+
+func TestACellIsSilentOnceAMajorityOfReplicasMayBe(t *testing.T) {
+	var nodes []topology.Node
+	for i := range 10 {
+		nodes = append(nodes, topology.Node{Name: fmt.Sprint(i), Cell: 1 + i/5})
+	}
+	for want, unheard := range map[string][]int{"[]": {0, 5}, "[2]": {0, 5, 6}} {
+		excerpts := slices.Repeat([]*excerpt{{}}, len(nodes))
+		for _, i := range unheard {
+			excerpts[i] = nil
+		}
+		if _, cells := silent(nodes, excerpts, 2); fmt.Sprint(cells) != want {
+			t.Errorf("without the nodes %v, the cells %v are silent", unheard, cells)
 		}
 	}
 }

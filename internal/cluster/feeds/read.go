@@ -3,8 +3,11 @@ package feeds
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
@@ -18,8 +21,12 @@ import (
 
 const callAwait rpc.Method[awaited, string] = "feed-await"
 
-// awaitNamesake is how often the directory is asked for a name that has no database.
-const awaitNamesake = time.Second
+// A read that waits takes a connection to the leader. So a node makes only maxAwaits such calls, and holds only maxAwaited.
+// The others ask again after each askPause, as do those for a name that has no database.
+const (
+	maxAwaits, maxAwaited = 128, 256
+	askPause              = time.Second
+)
 
 // A Query asks for the entries of one database.
 type Query struct {
@@ -35,14 +42,15 @@ type Answer struct {
 	feed.Page
 	leader string
 	group  uint64
-	large  work.Slots // of which it has one
+	free   func() // its share of the memory for large entries, if it has one
 }
 
 // Close makes room for other reads.
 func (a *Answer) Close() {
-	if a.large != nil {
-		a.large.Free()
+	if a.free != nil {
+		a.free()
 	}
+	a.free = nil
 }
 
 // Read returns a page. While that is empty it tries again whenever the database changes, until waiting ends.
@@ -57,14 +65,34 @@ func (f *Feeds) Read(ctx, waiting context.Context, q Query) (Answer, error) {
 		}
 		q.After, q.Last = a.Next, -1
 		if a.leader == "" {
-			work.Sleep(waiting, awaitNamesake)
-		} else if version, err = callAwait.Call(waiting, f.Peers, a.leader, awaited{a.group, version}); err != nil {
-			work.Sleep(waiting, pollPause)
+			work.Sleep(waiting, askPause)
+		} else {
+			version = f.await(waiting, a.leader, awaited{a.group, version})
 		}
 		if waiting.Err() != nil {
 			return a, nil
 		}
 		a.Close()
+	}
+}
+
+// await returns a group's version once that is another, or "" if it cannot tell.
+func (f *Feeds) await(ctx context.Context, leader string, q awaited) string {
+	for {
+		ask, slots := awaited{Group: q.Group}, f.reads // which is answered at once
+		if len(f.awaits) < maxAwaits {
+			ask, slots = q, f.awaits
+		}
+		if slots.Take(ctx) != nil {
+			return ""
+		}
+		version, err := callAwait.Call(ctx, f.Peers, leader, ask)
+		if slots.Free(); err != nil {
+			work.Sleep(ctx, pollPause)
+			return ""
+		} else if version == "" || version != q.Version || !work.Sleep(ctx, askPause) {
+			return version
+		}
 	}
 }
 
@@ -84,20 +112,47 @@ func (f *Feeds) readOnce(ctx context.Context, q Query) (a Answer, err error) {
 	})
 	switch {
 	case errors.Is(err, outcome.ErrNotFound) && q.After != feed.Cursor{}:
-		return Answer{Page: feed.OfDeleted(q.After, f.Wall())}, nil
+		p := feed.OfDeleted(q.After, f.Wall())
+		if len(p.Entries) == 0 {
+			return Answer{Page: p}, nil
+		}
+		return Answer{Page: p}, f.checkDeleted(ctx, q)
 	case errors.Is(err, outcome.ErrUnknown):
 		return a, systemsql.Harmless(err)
 	}
 	return a, err
 }
 
+// checkDeleted asks for proof that a name without a database has had one. A cluster that is still to be recovered has none.
+func (f *Feeds) checkDeleted(ctx context.Context, q Query) error {
+	isDeletion := func(d directory.Deletion) bool { return d.Deleted && d.Mark != directory.Rescued }
+	dir, group := f.members.Directory(), q.After.Group
+	if isDeletion(dir.Deletions(ctx, []directory.Entry{{Name: q.Name, Group: group}})[group]) {
+		return nil
+	}
+	lives, err := dir.PastLives(ctx, q.Name)
+	if err != nil || slices.ContainsFunc(lives, func(l directory.PastLife) bool { return isDeletion(l.Deletion) }) {
+		return err
+	}
+	return fmt.Errorf("%w: this cluster has no database %q, and knows of no deletion of one. Wait if it is being recovered or "+
+		"deleted. If it is gone for good, create and delete it, which tells its readers", outcome.ErrNotApplied, q.Name)
+}
+
 func (f *Feeds) readGroup(ctx context.Context, r route.Route, q Query) (a Answer, err error) {
-	s := feed.Source{Group: r.Group, Fleet: f.All(), Now: f.Wall()}
+	now, sure := f.clock.Now()
+	if !sure {
+		return a, fmt.Errorf("%w: this node has yet to compare its clock with another's", outcome.ErrNotApplied)
+	}
+	s := feed.Source{Group: r.Group, Fleet: f.All(), Now: now}
 	s.Query = func(stmts ...hrana.Statement) ([]hrana.Result, error) {
-		if err := f.reads.Take(ctx); err != nil {
+		slots := f.reads
+		if s.Room > 0 {
+			slots = f.largeReads
+		}
+		if err := slots.Take(ctx); err != nil {
 			return nil, err
 		}
-		defer f.reads.Free()
+		defer slots.Free()
 		leader := make(chan string, 1)
 		results, err := systemsql.DB(func(c database.Call, done func(database.Reply)) {
 			c.FeedOrder = feed.Reading
@@ -112,12 +167,14 @@ func (f *Feeds) readGroup(ctx context.Context, r route.Route, q Query) (a Answer
 		return results, err
 	}
 	for caughtUp := false; ; {
-		switch a.Page, err = readSource(s, q); {
+		a.Page, err = readSource(s, q)
+		switch large, isLarge := err.(feed.LargeError); {
 		case err == nil:
 			return a, nil
-		case err == feed.ErrLarge && !s.Large:
-			if err = f.largeReads.Take(ctx); err == nil {
-				s.Large, a.large = true, f.largeReads
+		case isLarge:
+			a.Close()
+			if a.free, err = f.held.take(ctx, q.Name, large.Size); err == nil {
+				s.Room = large.Size
 				continue
 			}
 		case err == feed.ErrLags && !caughtUp:
@@ -171,12 +228,20 @@ type awaited struct {
 	Version string `json:"version"`
 }
 
-// awaitHere returns the version of a group that this node leads, once that is another or the node leads no more.
+// awaitHere returns the version of a group that this node leads, once that is another or the node leads no more. If too many
+// wait already, it answers at once.
 func (f *Feeds) awaitHere(ctx context.Context, q awaited) (string, error) {
+	mayWait := false
+	select {
+	case f.awaited <- struct{}{}:
+		defer f.awaited.Free()
+		mayWait = true
+	default:
+	}
 	for {
 		row, leads := f.ledger.find(q.Group)
 		version := row.versionText(f.All().Edition)
-		if leads && version != q.Version {
+		if leads && (version != q.Version || !mayWait) {
 			return version, nil
 		} else if !work.Sleep(ctx, pollPause) || !leads {
 			return "", nil

@@ -78,6 +78,9 @@ func firstFailure(errs []error, sampled bool) error {
 // sample returns names at even steps through all, and how to speak of them.
 func (f *Feeds) sample(ctx context.Context) (names []string, which string, _ error) {
 	all, err := f.Changed(ctx, ctx, "", "")
+	if err == nil && !all.Certain && len(all.Databases) == 0 {
+		err = fmt.Errorf("%w: the nodes %v do not answer", outcome.ErrNotApplied, all.SilentNodes)
+	}
 	count := len(all.Databases)
 	for i := range min(count, maxSample) {
 		names = append(names, all.Databases[i*count/min(count, maxSample)].Name)

@@ -90,6 +90,9 @@ func (as *alterations) end(db sqlite.Aside, written func(name string) bool) erro
 	if a.table = after; after == nil {
 		return nil
 	}
+	if err := after.describeTypes(db); err != nil {
+		return err
+	}
 	explained, err := a.follow(db, before)
 	as.opaque = !explained
 	return err
@@ -178,7 +181,7 @@ func (as *alterations) explain(was, now *catalog) bool {
 }
 
 // encode returns the field "tables" of their event, as docs/reference/feed.md describes it.
-func (as *alterations) encode() []byte {
+func (as *alterations) encode(withTypes bool) []byte {
 	b := []byte{'['}
 	for i, key := range slices.Sorted(maps.Keys(as.byName)) {
 		a := as.byName[key]
@@ -189,6 +192,9 @@ func (as *alterations) encode() []byte {
 				b = appendText(append(b, `"was":`...), o.was)
 			} else {
 				b = appendField(b, "value", &o.value)
+			}
+			if t := a.table.types[k]; withTypes {
+				b = appendText(append(appendText(append(b, `,"type":`...), t.Declared), `,"collation":`...), t.Collation)
 			}
 			b = append(b, '}')
 		}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -20,17 +21,19 @@ type catalog struct {
 	tablesSum, othersSum uint64
 }
 
-// A table has only its name, recorded and sum until describe has run.
+// A table has only its name, recorded, shadow and sum until describe has run.
 type table struct {
 	Shape
 	recorded bool
+	shadow   bool   // a virtual table keeps its data in it
 	sum      uint64 // of its definition
 
 	described    bool
 	withoutRowID bool
-	width        int   // its columns, virtual ones too
-	places       []int // of the Shape's among those
-	reals        []int // those of the Shape's that have that affinity
+	width        int    // its columns, virtual ones too
+	places       []int  // of the Shape's among those
+	reals        []int  // those of the Shape's that have that affinity
+	types        []Type // of the Shape's; whole only once describeTypes has run
 	// where finds a row by its key, and reread gives its Columns. They are empty if SQL cannot name the rowid.
 	where, reread string
 
@@ -50,12 +53,32 @@ var shadows = map[string]string{
 
 const fts3Shadows, rtreeShadows = "CONTENT DOCSIZE SEGDIR SEGMENTS STAT", "NODE PARENT ROWID"
 
+// lacksShadow reports whether a full-text index does without one of its module's tables, whose name is then free for another.
+func lacksShadow(o schema.Object, suffix string) bool {
+	option := func(name string) (string, bool) { return schema.OptionOf(o.SQL, name) }
+	switch module := o.Module(); {
+	case module == "FTS3":
+		return suffix == "DOCSIZE"
+	case suffix == "CONTENT":
+		_, elsewhere := schema.ContentOf(o.SQL)
+		unindexed, _ := option("contentless_unindexed")
+		return elsewhere && unindexed != "1"
+	case suffix == "DOCSIZE":
+		size, _ := option("columnsize")
+		_, asFTS3 := option("matchinfo")
+		return size == "0" || asFTS3
+	}
+	return false
+}
+
 func loadCatalog(db sqlite.Aside, s Setting) (catalog, error) {
 	objects, err := db.Schema().Objects()
 	c, shadow := catalog{tables: map[string]*table{}}, map[string]bool{}
 	for _, o := range objects {
 		for suffix := range strings.FieldsSeq(shadows[o.Module()]) {
-			shadow[sqltext.Upper(o.Name)+"_"+suffix] = true
+			if !lacksShadow(o, suffix) {
+				shadow[sqltext.Upper(o.Name)+"_"+suffix] = true
+			}
 		}
 	}
 	for _, o := range objects {
@@ -67,7 +90,8 @@ func loadCatalog(db sqlite.Aside, s Setting) (catalog, error) {
 			c.tablesSum += sum
 		default:
 			c.tablesSum += sum
-			c.tables[o.Name] = &table{Shape: Shape{Table: o.Name}, sum: sum, recorded: s.records(o.Name) && !shadow[sqltext.Upper(o.Name)]}
+			isShadow := shadow[sqltext.Upper(o.Name)]
+			c.tables[o.Name] = &table{Shape: Shape{Table: o.Name}, sum: sum, shadow: isShadow, recorded: s.records(o.Name) && !isShadow}
 		}
 	}
 	return c, err
@@ -101,8 +125,8 @@ func (t *table) describe(db sqlite.Aside) error {
 	const virtual, stored = 2, 3 // in the column hidden
 	name := sqltext.Quoted(t.Table)
 	var all, selected, terms []string
-	var declaredKey []int
-	t.Columns, t.places, t.reals, t.Key = nil, nil, nil, nil
+	declaredKey, keyOrder := []int{}, map[int]int64{}
+	t.Columns, t.places, t.reals, t.Key, t.types = nil, nil, nil, nil, nil
 	b := batch{db: db}
 	b.query("PRAGMA main.table_xinfo("+name+")", func(row *sqlite.Stmt) {
 		column, hidden := row.Text(1), row.Column(6).Int
@@ -110,8 +134,9 @@ func (t *table) describe(db sqlite.Aside) error {
 			return
 		}
 		if row.Column(5).Int != 0 {
-			declaredKey = append(declaredKey, len(t.Columns))
+			declaredKey, keyOrder[len(t.Columns)] = append(declaredKey, len(t.Columns)), row.Column(5).Int
 		}
+		t.types = append(t.types, Type{Declared: row.Text(2)})
 		if schema.HasRealAffinity(row.Text(2)) {
 			t.reals = append(t.reals, len(t.Columns))
 		}
@@ -133,6 +158,8 @@ func (t *table) describe(db sqlite.Aside) error {
 	case len(declaredKey) == 1 && !keyHasIndex: // it is the rowid
 		t.Key, terms = declaredKey, []string{selected[declaredKey[0]] + " = ?"}
 	default:
+		t.PrimaryKey = declaredKey
+		slices.SortFunc(t.PrimaryKey, func(a, b int) int { return cmp.Compare(keyOrder[a], keyOrder[b]) })
 		if t.RowID = nameOfRowID(all); t.RowID != "" {
 			terms = []string{t.RowID + " = ?"}
 		}
@@ -142,6 +169,34 @@ func (t *table) describe(db sqlite.Aside) error {
 		t.reread = "SELECT " + strings.Join(selected, ", ") + " FROM main." + name + t.where
 	}
 	return nil
+}
+
+// A Type says how a column converts and compares values.
+type Type struct {
+	// Declared has the affinity that it would have in a table that is not STRICT.
+	Declared  string `json:"type"`
+	Collation string `json:"collation"` // in upper case
+}
+
+// describeTypes follows describe.
+func (t *table) describeTypes(db sqlite.Aside) (err error) {
+	strict := false
+	if slices.ContainsFunc(t.types, func(c Type) bool { return sqltext.SameName(c.Declared, "ANY") }) {
+		err = db.Run("SELECT sql FROM sqlite_schema WHERE lower(type) = 'table' AND name = ?", func(row *sqlite.Stmt) {
+			sql := row.Text(0)
+			items := sqltext.Items(sql)
+			for w := sqltext.Words(sql[items[len(items)-1].To:]); len(w) > 0 && !strict; {
+				strict = sqltext.SameName(string(w.Next()), "STRICT")
+			}
+		}, text(t.Table))
+	}
+	for i := 0; i < len(t.types) && err == nil; i++ {
+		if strict && sqltext.SameName(t.types[i].Declared, "ANY") {
+			t.types[i].Declared = ""
+		}
+		t.types[i].Collation, _, err = db.Schema().ColumnMetadata(t.Table, t.Columns[i].Name)
+	}
+	return err
 }
 
 // nameOfRowID returns "" if columns have taken all three.

@@ -79,7 +79,14 @@ func (c *Change) appendJSON(b []byte) []byte {
 	for i, column := range c.Key {
 		b = appendField(separate(b, i), c.Columns[column].Name, &row[column])
 	}
-	b = c.appendRow(append(b, `},"old":`...), c.Old)
+	if b = append(b, '}'); c.PrimaryKey != nil {
+		b = append(b, `,"primary_key":[`...)
+		for i, column := range c.PrimaryKey {
+			b = appendText(separate(b, i), c.Columns[column].Name)
+		}
+		b = append(b, ']')
+	}
+	b = c.appendRow(append(b, `,"old":`...), c.Old)
 	return append(c.appendRow(append(b, `,"new":`...), c.New), '}')
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	trimBytes = 16 << 10
 	trimDelay = 5 * time.Second
 )
+
+// maxSkew is how far the clocks of sound nodes may differ.
+const maxSkew = 10 * time.Second
 
 // A batch runs statements until one fails.
 type batch struct {
@@ -47,6 +51,8 @@ type log struct {
 	// The entries are from one offset to the other. The oldest was made at firstAt.
 	start, end, firstAt int64
 	stateChanged        bool
+	// clockInDoubt keeps entries from expiring.
+	clockInDoubt bool
 }
 
 func openLog(db sqlite.Aside) (l log, _ error) {
@@ -100,13 +106,39 @@ func (l *log) follow(b *batch, at int64, want Setting, d Database, actor string)
 		}
 		l.addEvent(b, at, event, flagResync, "")
 	}
-	switch {
-	case want.On && (!was.On || !slices.Equal(was.Tables, want.Tables)):
-		l.addEvent(b, at, TurnedOn, flagResync, actor)
-	case !want.On && (was.On || l.size() == 0):
+	if was.hasMissedOff(want) || !want.On && (was.On || l.size() == 0) {
 		l.dropAll(b)
 		l.addEvent(b, at, TurnedOff, flagResync, actor)
 	}
+	if want.On && !was.goesOnAs(want) {
+		l.addEvent(b, at, TurnedOn, flagResync, actor)
+	}
+}
+
+// bareReset is the smallest entry, and roomForReset holds it whatever its id, time and offset.
+var bareReset, roomForReset = appendHeader(nil, Reset, flagResync|flagRenewed, ""), make([]byte, 32)
+
+// renewReset takes no room if the last entry is a Reset. That then gets a later time, and so is read again.
+func (l *log) renewReset(b *batch, at int64) {
+	var last body
+	var size int64
+	b.query("SELECT record FROM "+TableName+" WHERE id = ? AND length(record) <= 2 * ?", func(row *sqlite.Stmt) {
+		last, _ = parseBody(row.Column(0).Bytes)
+		size = int64(len(row.Column(0).Bytes))
+	}, sqlite.Int(l.last.Seq), sqlite.Int(maxActors))
+	if last.event != Reset {
+		l.addEvent(b, at, Reset, flagResync, "")
+		return
+	}
+	l.last.At, l.end = max(at, l.last.At+1), l.end-size+int64(len(bareReset))
+	b.run("UPDATE "+TableName+" SET at = ?, record = ? WHERE id = ?", sqlite.Int(l.last.At), blob(bareReset), sqlite.Int(l.last.Seq))
+}
+
+// leaveRoomForReset makes the database grow now, if it would otherwise have to for a deletion.
+func (l *log) leaveRoomForReset(b *batch) {
+	next := sqlite.Int(l.last.Seq + 1)
+	b.run(insertRow, next, sqlite.Int(l.last.At), sqlite.Int(l.end), blob(roomForReset))
+	b.run("DELETE FROM "+TableName+" WHERE id = ?", next)
 }
 
 // dropAll must be followed by an event that has the consumer start anew.
@@ -117,22 +149,35 @@ func (l *log) dropAll(b *batch) {
 
 // needsTrim reports whether enough is due for a batch, once so many bytes are added.
 func (l *log) needsTrim(now, maxSize int64, more int) bool {
-	return l.size()+int64(more) > maxSize || l.size() > 0 && now-l.firstAt-trimDelay.Microseconds() > l.Keep.Microseconds()
+	mayHaveExpired := l.firstAt+trimDelay.Microseconds() < l.expiredBefore(now) || isMisdated(l.firstAt, now) && l.last.Seq%trimBatch == 0
+	return l.size()+int64(more) > maxSize || l.size() > 0 && mayHaveExpired
 }
+
+func (l *log) expiredBefore(now int64) int64 {
+	if l.clockInDoubt {
+		return math.MinInt64
+	}
+	return now - l.Keep.Microseconds()
+}
+
+// isMisdated reports whether a leader's clock was ahead when it wrote an entry. That expires with the next one that does.
+func isMisdated(at, now int64) bool { return at > now+maxSkew.Microseconds() }
 
 // trim drops as much as the size asks for, and a batch of what has expired.
 func (l *log) trim(b *batch, now, maxSize int64) {
-	expired, tooLarge := now-l.Keep.Microseconds(), l.size() > maxSize
+	expired, tooLarge := l.expiredBefore(now), l.size() > maxSize
 	for more := true; more; more = l.size() > maxSize {
 		through, done := l.Trimmed, false
 		b.query(selectFirst, func(row *sqlite.Stmt) {
 			if done {
 				return
 			}
-			p := position{row.Column(0).Int, row.Column(1).Int}
-			l.firstAt, l.start = p.At, row.Column(2).Int
-			due := p.At < expired || tooLarge && l.size() > maxSize-trimBytes
-			if done = !due || p == l.last || p.Seq > l.Trimmed.Seq+trimBatch; !done {
+			p, offset := position{row.Column(0).Int, row.Column(1).Int}, row.Column(2).Int
+			if p.Seq == through.Seq+1 {
+				l.firstAt, l.start = p.At, offset
+			}
+			due := p.At < expired || tooLarge && l.end-offset > maxSize-trimBytes
+			if done = !due && !isMisdated(p.At, now) || p == l.last || p.Seq > l.Trimmed.Seq+trimBatch; due && !done {
 				through = p
 			}
 		}, sqlite.Int(trimBatch+1))
@@ -178,9 +223,9 @@ func (s *shapeIDs) load(db sqlite.Aside) error {
 	})
 }
 
-func (s *shapeIDs) of(t *table) int64 {
+func (s *shapeIDs) of(t *table, withPrimaryKey bool) int64 {
 	if t.shapeID == 0 {
-		record := t.encode()
+		record := t.encode(withPrimaryKey)
 		if t.shapeID = s.live[string(record)]; t.shapeID == 0 {
 			s.lowest, s.size = s.lowest-1, s.size+len(record)
 			t.shapeID, s.unsaved = s.lowest, append(s.unsaved, record)

@@ -17,6 +17,8 @@ const (
 	maxEntry = 16 << 20
 	maxNoted = 4 * maxEntry
 	maxNotes = 250_000
+	// maxEntryOfRelief is for a deletion on a full disk, whose entry would fill the pages that it frees, and the node's log.
+	maxEntryOfRelief = 64 << 10
 	// freeNotes is how much memory they take without borrowing, and keep between commits.
 	freeNotes = 32 << 10
 )
@@ -54,9 +56,10 @@ type notes struct {
 	memory   Memory
 	borrowed int64
 
-	list       []note
-	values     []byte
-	overflowed bool // and has none
+	list   []note
+	values []byte // as in an entry, with tagAsBefore for one that is unread
+	// count and size go on rising once the list is given up, for want of memory or since the commit is too large.
+	count, size int
 
 	// The rest is scratch.
 	rows          []touchedRow
@@ -69,30 +72,50 @@ type notes struct {
 const bytesPerNote = int(unsafe.Sizeof(note{}) + 3*unsafe.Sizeof(touchedRow{}))
 
 func (ns *notes) add(t *table, c *sqlite.RowChange) {
-	if ns.overflowed {
+	if ns.overflowed() {
 		return
 	}
-	size := len(ns.values) + len(c.Old) + len(c.New)
-	if size == len(ns.values) || size > maxNoted || len(ns.list) == maxNotes || !ns.cover(2*size+(len(ns.list)+1)*bytesPerNote) {
+	packed := len(c.Old) + len(c.New)
+	count, size := ns.count+1, ns.size+max(0, packed-2*8*c.Columns) // at least, since each value has come with eight bytes
+	if packed == 0 {                                                // a row of tens of megabytes
+		size = maxNoted + 1
+	}
+	if size > maxNoted || ns.incomplete() || !ns.cover(2*(ns.size+packed)+count*bytesPerNote) {
 		ns.reset()
-		ns.overflowed = true
+		ns.count, ns.size = count, size
 		return
 	}
-	ns.list = append(ns.list, note{t, c.OldRowID, c.NewRowID, ns.keep(c.Old), ns.keep(c.New), int32(c.Columns)})
+	ns.list = append(ns.list, note{t, c.OldRowID, c.NewRowID, ns.keep(c.Old, c.Columns), ns.keep(c.New, c.Columns), int32(c.Columns)})
+	ns.count, ns.size = count, len(ns.values)
 }
+
+// overflowed reports whether the commit is too large to be recorded.
+func (ns *notes) overflowed() bool { return ns.count > maxNotes || ns.size > maxNoted }
+
+func (ns *notes) incomplete() bool { return len(ns.list) < ns.count }
 
 // haveAny reports whether some may be on a table.
 func (ns *notes) haveAny(table string) bool {
-	return ns.overflowed || slices.ContainsFunc(ns.list, func(n note) bool { return sqltext.SameName(n.table.Table, table) })
+	return ns.incomplete() || slices.ContainsFunc(ns.list, func(n note) bool { return sqltext.SameName(n.table.Table, table) })
 }
 
-func (ns *notes) keep(packed []byte) (at int32) {
+func (ns *notes) keep(packed []byte, width int) (at int32) {
 	if len(packed) == 0 {
 		return -1
 	}
-	ns.values = append(ns.values, packed...)
-	return int32(len(ns.values) - len(packed))
+	at, ns.before = int32(len(ns.values)), sqlite.Unpack(ns.before[:0], packed, width)
+	for i := range ns.before {
+		if v := &ns.before[i]; v.Type == sqlite.Unread {
+			ns.values = append(ns.values, tagAsBefore)
+		} else {
+			ns.values = appendValue(ns.values, v)
+		}
+	}
+	return at
 }
+
+// unread has a value for each column of the widest table.
+var unread = slices.Repeat([]sqlite.Value{{Type: sqlite.Unread}}, 2000)
 
 // cover reports whether they may take so much memory in all.
 func (ns *notes) cover(bytes int) bool {
@@ -112,7 +135,7 @@ func (ns *notes) reset() {
 		ns.memory.Repay(ns.borrowed)
 		*ns = notes{memory: ns.memory}
 	}
-	ns.list, ns.values, ns.overflowed = ns.list[:0], ns.values[:0], false
+	ns.list, ns.values, ns.count, ns.size = ns.list[:0], ns.values[:0], 0, 0
 }
 
 // eachChange visits the rows that differ from what they were, in the order in which they were first touched.
@@ -159,8 +182,10 @@ func opOf(before, after []sqlite.Value) Op {
 
 // sumUp fills rows. An update that changes a key is the end of one row, and the start of another.
 func (ns *notes) sumUp(db sqlite.Aside) error {
-	if ns.overflowed {
+	if ns.overflowed() {
 		return errUnrecordable
+	} else if ns.incomplete() {
+		return sqlite.ErrNoMemory
 	}
 	ns.rows, ns.index = ns.rows[:0], nil
 	for i := range ns.list {
@@ -213,7 +238,8 @@ func (ns *notes) decode(scratch *[]sqlite.Value, t *table, at int32) (row []sqli
 	if at < 0 {
 		return nil, true
 	}
-	row, known = sqlite.Unpack((*scratch)[:0], ns.values[at:], t.width), true
+	d := newDecoder(ns.values[at:])
+	row, known = d.values((*scratch)[:0], t.width, unread), true
 	*scratch = row
 	for i, place := range t.places {
 		row[i] = row[place]

@@ -42,16 +42,18 @@ func Obey(conn *sqlite.Conn, d Database, fleet Setting, sizeLimit int64, order, 
 	r.Begin(sizeLimit)
 	due := r.log.lags(r.want, d.Group)
 	if o.Set != nil {
-		edition := r.want.Edition
+		edition, cleared := r.want.Edition, r.want.LastOff()
 		due = r.log.exists || r.want.On || o.Set.On
 		r.want = *o.Set
-		r.want.Edition = edition
+		if r.want.Edition = edition; d.Fifth {
+			r.want.Cleared = cleared
+		}
 	}
 	if r.want.On && !sqlite.CanObserve {
 		return errCannotObserve
 	}
 	if due {
-		err = conn.StepAside(func(db sqlite.Aside) error { return r.follow(db, d.Now().UnixMicro(), actor) })
+		err = conn.StepAside(func(db sqlite.Aside) error { return r.follow(db, r.now(), actor) })
 	}
 	if err != nil || o.Revert == nil {
 		return err

@@ -24,9 +24,20 @@ const (
 	// readAnchor gives the last entry that is neither after a position, nor later.
 	readAnchor = "SELECT id, at FROM " + TableName + " WHERE id > 0 AND id <= ?1 AND at <= ?2 ORDER BY id DESC LIMIT 1"
 	readLast   = "SELECT id, at FROM " + TableName + " WHERE id > 0 ORDER BY id DESC LIMIT 1 OFFSET ?"
-	readPage   = "SELECT id, at, CASE WHEN length(record) <= ?3 OR ?4 AND id = ?1 + 1 THEN record END FROM " + TableName +
-		" WHERE id > ?1 AND id <= ?1 + ?2 AND " +
-		"offset <= ?3 + (SELECT offset FROM " + TableName + " WHERE id = ?1 + 1) ORDER BY id"
+	// readPage gives a large entry's size in the place of its record, unless it comes first and there is room for it.
+	readPage = "SELECT id, at, iif(length(record) <= ?3 OR length(record) <= ?4 AND id = ?1 + 1, record, length(record)) FROM " + TableName +
+		" WHERE id > ?1 AND id < coalesce((" + readBeyondPage + "), ?1 + ?2 + 1) ORDER BY id"
+	readBeyondPage = "SELECT id FROM " + TableName + " WHERE id > ?1 AND id <= ?1 + ?2 AND " +
+		"offset > ?3 + (SELECT offset FROM " + TableName + " WHERE id = ?1 + 1) ORDER BY id LIMIT 1"
+	// readExpired gives the last of the expired entries that follow one, as far as it looks.
+	readExpired = "SELECT id, at FROM " + TableName + " WHERE id > ?1 AND at < ?3 AND id < coalesce((SELECT id FROM " + TableName +
+		" WHERE id > ?1 AND id <= ?1 + ?2 AND at BETWEEN ?3 AND ?4 ORDER BY id LIMIT 1), ?1 + ?2 + 1) ORDER BY id DESC LIMIT 1"
+)
+
+// A read passes over expiredBatch entries with each call, and after skipTime answers with how far it has got.
+const (
+	expiredBatch = 10_000
+	skipTime     = 3 * time.Second
 )
 
 // A Source is a database as a reader has found it.
@@ -34,8 +45,8 @@ type Source struct {
 	Group uint64
 	Fleet Setting
 	Now   time.Time
-	// Large says that the reader has the memory for any entry.
-	Large bool
+	// Room is the size of the large entry for which the reader has the memory.
+	Room int64
 	// Query runs statements in one call, whose order is Reading.
 	Query func(...hrana.Statement) ([]hrana.Result, error)
 }
@@ -43,8 +54,10 @@ type Source struct {
 // ErrLags asks for an [Order], and then another read. Without that, an idle database would not tell of a new setting or a rescue.
 var ErrLags = errors.New("the feed has yet to catch up")
 
-// ErrLarge asks for another read, of a Source that is Large.
-var ErrLarge = errors.New("the next entry is a large one")
+// A LargeError asks for another read, of a Source with the Room for so many bytes.
+type LargeError struct{ Size int64 }
+
+func (LargeError) Error() string { return "the next entry is a large one" }
 
 // An Entry is a commit or an event.
 type Entry struct {
@@ -94,7 +107,7 @@ func isMissing(err error) bool {
 // look takes a database without the table for one whose feed has no entry.
 func (s Source) look(after position, limit, skipLast int) (v view, _ error) {
 	results, err := s.Query(hrana.SQL(readFixed), hrana.SQL(readAnchor, after.Seq, after.At), hrana.SQL(readLast, skipLast),
-		hrana.SQL(readPage, after.Seq, limit, pageBytes, s.Large))
+		hrana.SQL(readPage, after.Seq, limit, pageBytes, s.Room))
 	if isMissing(err) {
 		v.Branches = []branch{{Group: s.Group}}
 	} else if err != nil {
@@ -102,7 +115,11 @@ func (s Source) look(after position, limit, skipLast int) (v view, _ error) {
 	} else if err := v.parse(results); err != nil {
 		return v, err
 	}
-	if v.lags(v.wanted(s.Fleet), s.Group) {
+	want := v.wanted(s.Fleet)
+	if v.goesOnAs(want) { // which then takes no write, and so works on a full disk
+		v.Setting = want
+	}
+	if v.lags(want, s.Group) {
 		return v, ErrLags
 	}
 	return v, nil
@@ -145,8 +162,8 @@ func (s Source) Last(entries int) (Cursor, error) {
 // Read returns up to limit entries after a cursor.
 func (s Source) Read(after Cursor, limit int) (p Page, _ error) {
 	p.Next = after
-	for fetch := limit; ; {
-		v, err := s.look(p.Next.position, fetch, 0)
+	for began := time.Now(); ; {
+		v, err := s.look(p.Next.position, limit, 0)
 		if err != nil {
 			return Page{}, err
 		}
@@ -154,20 +171,23 @@ func (s Source) Read(after Cursor, limit int) (p Page, _ error) {
 		if event, from, found := v.locate(p.Next); !found {
 			p.skip(event, s.Now, v.cursorAt(from))
 			continue
+		} else if len(p.Entries) == 1 && p.Entries[0].event == Rewound && after.Seq == p.Next.Seq+1 && v.beginsWithRenewed() {
+			p.Entries = nil
 		}
 		rows := v.rows
-		if expired := v.countExpired(s.Now); expired > 0 {
-			p.skip(Trimmed, s.Now, v.cursorAt(position{rows[expired-1][0].Int, rows[expired-1][1].Int}))
-			if rows = rows[expired:]; len(rows) == 0 {
-				fetch = MaxLimit
+		if through, err := s.lastExpired(&v); err != nil {
+			return Page{}, err
+		} else if through.Seq > 0 {
+			if p.skip(Trimmed, s.Now, v.cursorAt(through)); time.Since(began) < skipTime {
 				continue
 			}
+			rows = nil
 		}
 		for _, row := range rows[:min(len(rows), max(limit-len(p.Entries), 0))] {
-			if row[2].Type == hrana.Null && len(p.Entries) > 0 {
+			if isLarge := row[2].Type == hrana.Integer; isLarge && len(p.Entries) > 0 {
 				break
-			} else if row[2].Type == hrana.Null && !s.Large {
-				return Page{}, ErrLarge
+			} else if isLarge {
+				return Page{}, LargeError{row[2].Int}
 			}
 			e := Entry{Cursor: v.cursorAt(position{row[0].Int, row[1].Int}), Time: time.UnixMicro(row[1].Int)}
 			if e.body, err = parseBody(row[2].Bytes); err != nil || e.Cursor.Seq != p.Next.Seq+1 {
@@ -180,10 +200,10 @@ func (s Source) Read(after Cursor, limit int) (p Page, _ error) {
 	}
 }
 
-// skip moves on to a cursor, and says why unless there is no event. One that trimming follows stands for that too.
+// skip moves on to a cursor, and says why unless there is no event.
 func (p *Page) skip(e Event, now time.Time, to Cursor) {
 	switch last := len(p.Entries) - 1; {
-	case last >= 0:
+	case last >= 0 && p.Entries[last].event == e:
 		p.Entries[last].Cursor, p.Next = to, to
 	case e == "":
 		p.Next = to
@@ -201,7 +221,7 @@ func (v *view) locate(c Cursor) (_ Event, from position, found bool) {
 	case c.position == v.anchor && (c.Seq > 0 || !foreign):
 		return "", from, true
 	case foreign:
-		return Replaced, v.lastBranch().After, false
+		return Replaced, position{}, false
 	case branch >= 0 && branch < len(v.Branches)-1 && c.Seq > v.Branches[branch+1].After.Seq:
 		return "", v.Branches[branch+1].After, false
 	case c.Seq < v.Trimmed.Seq:
@@ -210,11 +230,38 @@ func (v *view) locate(c Cursor) (_ Event, from position, found bool) {
 	return Rewound, v.anchor, false
 }
 
+func (v *view) beginsWithRenewed() bool {
+	if len(v.rows) == 0 {
+		return false
+	}
+	b, err := parseBody(v.rows[0][2].Bytes)
+	return err == nil && b.flags&flagRenewed != 0
+}
+
+// lastExpired returns the position to which a reader must skip from the start of the view's rows, or zero.
+func (s Source) lastExpired(v *view) (position, error) {
+	count := v.countExpired(s.Now)
+	if count == 0 {
+		return position{}, nil
+	}
+	through, now := position{v.rows[count-1][0].Int, v.rows[count-1][1].Int}, s.Now.UnixMicro()
+	if v.rows[len(v.rows)-1][0].Int == v.last.Seq {
+		return through, nil
+	}
+	results, err := s.Query(hrana.SQL(readExpired, through.Seq, expiredBatch, now-v.Keep.Microseconds(), now+maxSkew.Microseconds()))
+	if err == nil && len(results[0].Rows) > 0 {
+		through = position{results[0].Rows[0][0].Int, results[0].Rows[0][1].Int}
+	}
+	return through, err
+}
+
 // countExpired returns how many of the first rows are past their time, though no write has come to trim them.
 // Events have no rows to hide, so those at the end are not counted.
 func (v *view) countExpired(now time.Time) (count int) {
 	for i, row := range v.rows {
-		if row[1].Int >= now.UnixMicro()-v.Keep.Microseconds() {
+		if isMisdated(row[1].Int, now.UnixMicro()) {
+			continue
+		} else if row[1].Int >= now.UnixMicro()-v.Keep.Microseconds() {
 			break
 		} else if b, _ := parseBody(row[2].Bytes); b.event == "" {
 			count = i + 1

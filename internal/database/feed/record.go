@@ -16,7 +16,8 @@ import (
 //	entry   format.Feed, event or "", flags, actor, and then change..., or for a Schema event any JSON of its alterations
 //	change  the shape's id negated, op, the rowid if that is the key, old values unless inserted, new ones unless deleted
 //	value   a tag, and then a zigzag varint, eight bytes, or the content
-//	shape   format.Feed, table, count, (name, flags)..., count, the key's columns..., rowid's name or ""
+//	shape   format.Feed, table, count, (name, flags)..., count, the key's columns..., rowid's name or "",
+//	        and from format.Fifth on, if the rowid is the key: count, the primary key's columns...
 
 // The flags of an entry.
 const (
@@ -24,6 +25,8 @@ const (
 	flagResync = 1 << iota
 	// flagPartial says that the commit also wrote to a table that is not recorded.
 	flagPartial
+	// flagRenewed is for a Reset that has replaced one of the same number, for want of room. It needs format.Fifth.
+	flagRenewed
 )
 
 // The tags of a value.
@@ -56,6 +59,8 @@ type Shape struct {
 	// Key has the columns that identify a row. If there are none its rowid does, which SQL knows as RowID.
 	Key   []int
 	RowID string
+	// PrimaryKey has the columns of one that is declared and is not the Key. It is nil if it is not known whether there is one.
+	PrimaryKey []int
 }
 
 // A Column is part of a Shape.
@@ -208,16 +213,34 @@ func (b *body) eachChange(shapes map[int64]*Shape, visit func(*Change) error) er
 	return nil
 }
 
-func (s *Shape) encode() []byte {
+func (s *Shape) encode(withPrimaryKey bool) []byte {
 	b := codec.AppendUints(codec.AppendBytes(codec.AppendUints(nil, format.Feed), s.Table), uint64(len(s.Columns)))
 	for _, c := range s.Columns {
 		b = codec.AppendUints(codec.AppendBytes(b, c.Name), codec.Bit(c.Generated))
 	}
-	b = codec.AppendUints(b, uint64(len(s.Key)))
-	for _, column := range s.Key {
+	if b = codec.AppendBytes(appendColumns(b, s.Key), s.RowID); withPrimaryKey && len(s.Key) == 0 {
+		b = appendColumns(b, s.PrimaryKey)
+	}
+	return b
+}
+
+func appendColumns(b []byte, columns []int) []byte {
+	b = codec.AppendUints(b, uint64(len(columns)))
+	for _, column := range columns {
 		b = codec.AppendUints(b, uint64(column))
 	}
-	return codec.AppendBytes(b, s.RowID)
+	return b
+}
+
+// columns returns some of a shape's, and never nil.
+func (d *decoder) columns(s *Shape) []int {
+	columns := make([]int, d.Count())
+	for i := range columns {
+		if columns[i] = int(d.Uint()); uint(columns[i]) >= uint(len(s.Columns)) {
+			d.Fail(codec.ErrMalformed)
+		}
+	}
+	return columns
 }
 
 func parseShape(record []byte) (*Shape, error) {
@@ -227,14 +250,9 @@ func parseShape(record []byte) (*Shape, error) {
 	for i := range s.Columns {
 		s.Columns[i] = Column{d.Text(), d.Bool()}
 	}
-	for range d.Count() {
-		column := d.Uint()
-		if column >= uint64(len(s.Columns)) {
-			return nil, errDamaged
-		}
-		s.Key = append(s.Key, int(column))
+	if s.Key, s.RowID = d.columns(s), d.Text(); len(d.Rest()) > 0 {
+		s.PrimaryKey = d.columns(s)
 	}
-	s.RowID = d.Text()
 	return s, damageOf(&d)
 }
 

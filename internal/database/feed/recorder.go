@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -19,6 +20,7 @@ type Memory interface {
 type Disk interface {
 	// LimitSize is [sqlite.Conn.LimitSize] of the recorder's connection.
 	LimitSize(bytes int64) error
+	Size() int64 // of the file
 	// Full reports whether a write that makes the database larger would be refused.
 	Full() bool
 }
@@ -27,9 +29,11 @@ type Disk interface {
 type Database struct {
 	Group   uint64
 	Rescued bool // a rescue has made the group
+	Fifth   bool // the cluster allows format.Fifth
 	Disk    Disk
 	Memory  Memory
-	Now     func() time.Time
+	// Now dates entries. None expires while it is not sure.
+	Now func() (_ time.Time, sure bool)
 }
 
 // A Recorder adds an entry for each commit of one connection. It writes nothing before there is one, or an [Order]. After
@@ -46,15 +50,22 @@ type Recorder struct {
 	notes     notes
 	entry     []byte
 
-	seen sighting
+	seen effects
 }
 
-// A sighting is what the transaction that is open, or has just ended, may have done besides its notes.
-type sighting struct {
+// effects are what the transaction that is open, or has just ended, may have done besides its notes.
+type effects struct {
 	wrote             bool
 	commits, undoings uint64 // the connection's, when it first did
+	// actor has all who have written, but for the last statement if that is unsigned.
+	actor            string
+	signed, unsigned bool
+	// freed is about how many more bytes it has taken out of ordinary tables than it has put in.
+	freed int
 
-	partial, deleted, defined, vacuumed bool
+	added bool // it has made some row of any table, or made one larger
+
+	partial, dropped, defined, vacuumed bool
 	altered                             alterations
 	failure                             error // of a look at those, which may have rolled the transaction back
 }
@@ -122,15 +133,38 @@ func (r *Recorder) OnlyChangesRows() bool {
 
 func (r *Recorder) forget() {
 	if r.seen.wrote {
-		r.seen = sighting{}
+		r.seen = effects{}
 		r.notes.reset()
 	}
 }
 
 func (r *Recorder) noteWrite(commits, undoings uint64) {
-	if !r.seen.wrote {
+	if r.seen.unsigned = true; !r.seen.wrote {
 		r.seen.wrote, r.seen.commits, r.seen.undoings = true, commits, undoings
 	}
+}
+
+// ActorSeparator stands between the subjects of an entry's actor, if several have written in one transaction.
+const ActorSeparator = ", "
+
+// maxActors bounds their bytes.
+const maxActors = 4 << 10
+
+// sign names who has run the last statement.
+func (e *effects) sign(actor string) {
+	switch {
+	case !e.unsigned:
+	case !e.signed:
+		e.actor, e.signed = actor, true
+	case len(e.actor) < maxActors && !IsAmong(actor, e.actor):
+		e.actor += ActorSeparator + actor
+	}
+	e.unsigned = false
+}
+
+// IsAmong reports whether a subject is part of an entry's actor.
+func IsAmong(subject, actor string) bool {
+	return subject == actor || strings.Contains(ActorSeparator+actor+ActorSeparator, ActorSeparator+subject+ActorSeparator)
 }
 
 // Row implements [sqlite.Observer]. A table that is not known is SQLite's, or new and not recorded.
@@ -146,7 +180,10 @@ func (r *Recorder) Row(c *sqlite.RowChange) {
 		return
 	}
 	r.noteWrite(c.Commits, c.Undoings)
-	if r.seen.deleted = r.seen.deleted || len(c.New) == 0; !t.recorded {
+	if r.seen.added = r.seen.added || len(c.New) > len(c.Old); !t.shadow {
+		r.seen.freed += len(c.Old) - len(c.New)
+	}
+	if !t.recorded {
 		r.seen.partial = true
 	} else if r.want.On && !r.seen.altered.opaque {
 		r.notes.add(t, c)
@@ -156,7 +193,7 @@ func (r *Recorder) Row(c *sqlite.RowChange) {
 // Define implements [sqlite.Observer].
 func (r *Recorder) Define(d sqlite.Definition) {
 	r.noteWrite(r.conn.Commits(), r.conn.Undoings())
-	if r.seen.defined = true; d.Converts || r.wouldRecord(d.Table) {
+	if r.seen.defined, r.seen.dropped = true, r.seen.dropped || d.Drops; d.Converts || r.wouldRecord(d.Table) {
 		r.lookAside(func(db sqlite.Aside) error { return r.seen.altered.begin(db, d) })
 	}
 }
@@ -185,24 +222,33 @@ func (r *Recorder) Vacuumed() {
 	r.seen.vacuumed = true
 }
 
-// Settle must come between a statement that ends a transaction and the next statement, be that one of Flotilla's own.
+// Settle must follow a call's last statement, and come between a statement that ends a transaction and the next, be that
+// one of Flotilla's own. actor has run the statements since the last Settle.
 func (r *Recorder) Settle(actor string) error {
-	if r.seen.failure != nil || !r.conn.Autocommit() {
+	r.conn.Deliver()
+	if r.seen.sign(actor); r.seen.failure != nil || !r.seen.wrote || !r.conn.Autocommit() {
 		return r.seen.failure
-	} else if r.conn.Deliver(); !r.seen.wrote {
-		return nil
 	}
 	defer r.forget()
 	if r.conn.Commits() == r.seen.commits && !r.seen.vacuumed {
 		return nil
 	}
-	return r.conn.StepAside(func(db sqlite.Aside) error { return r.record(db, actor) })
+	return r.conn.StepAside(func(db sqlite.Aside) error { return r.record(db, r.seen.actor) })
+}
+
+func (r *Recorder) now() int64 {
+	now, sure := r.Now()
+	r.log.clockInDoubt = !sure
+	return now.UnixMicro()
 }
 
 func (r *Recorder) record(db sqlite.Aside, actor string) error {
-	now := r.Now().UnixMicro()
+	if err := r.checkSize(db); err != nil {
+		return err
+	}
+	now := r.now()
 	event, flags, detail, err := r.eventOf(db)
-	if err != nil || !r.log.exists && r.Disk.Full() { // so it starts later, and a DELETE can make room first
+	if err != nil || !r.log.exists && r.mustFit() { // so it starts later, and a DELETE can make room first
 		return err
 	}
 	if !r.log.exists || r.log.lags(r.want, r.Group) {
@@ -221,12 +267,16 @@ func (r *Recorder) record(db sqlite.Aside, actor string) error {
 		return err
 	}
 	crowded := r.shapes.size > maxShapes
-	return r.writeEvents(db, now, func(l *log, b *batch) {
+	err = r.writeEvents(db, now, func(l *log, b *batch) {
 		if crowded { // shapes go only with their entries
 			l.dropAll(b)
 		}
 		l.addEvent(b, now, Reset, flagResync, actor)
 	})
+	if err == errNoRoom && r.Fifth {
+		err = r.writeEvents(db, now, func(l *log, b *batch) { l.renewReset(b, now) })
+	}
+	return err
 }
 
 func (r *Recorder) follow(db sqlite.Aside, now int64, actor string) error {
@@ -235,31 +285,36 @@ func (r *Recorder) follow(db sqlite.Aside, now int64, actor string) error {
 
 // mustFit reports whether the database must not grow for the log's sake, since the disk is full and the commit, or an [Order],
 // may be meant to make room. Any other commit is refused if its entry makes the database grow, which costs the feed nothing.
-func (r *Recorder) mustFit() bool {
-	s := &r.seen
-	return r.Disk.Full() && (!s.wrote || s.deleted || s.defined || s.vacuumed)
+func (r *Recorder) mustFit() bool { return r.Disk.Full() && (!r.seen.wrote || r.seen.makesRoom()) }
+
+func (e *effects) makesRoom() bool { return e.freed > 0 || e.dropped || e.vacuumed }
+
+// checkSize keeps the size limit where SQLite cannot, which only stops the file from growing. The log may take that beyond
+// the limit, and the pages that trimming then frees are not the tenant's to fill.
+func (r *Recorder) checkSize(db sqlite.Aside) error {
+	if s := &r.seen; r.Disk.Size() <= r.limit() || s.makesRoom() || !s.added && !s.defined {
+		return nil
+	}
+	b := batch{db: db}
+	ask := func(pragma string) (n int64) {
+		b.query("PRAGMA "+pragma, func(row *sqlite.Stmt) { n = row.Column(0).Int })
+		return n
+	}
+	if used := (ask("page_count") - ask("freelist_count")) * ask("page_size"); b.err != nil || used <= r.limit() {
+		return b.err
+	}
+	return &sqlite.Error{Code: sqlite.CodeFull, Message: "the database is at its size limit"}
 }
 
-// writeEvents makes them fit at the cost of the oldest entries, and failing that of all. Readers find those trimmed.
+var errNoRoom = &sqlite.Error{Code: sqlite.CodeFull,
+	Message: "the disks have no room for the change feed; delete enough at once to free a page, or add disk space"}
+
+// writeEvents refuses the commit if not even they fit. It has then freed no page, and so has made no room on the disk.
 func (r *Recorder) writeEvents(db sqlite.Aside, now int64, add func(*log, *batch)) error {
 	r.forgetShapes()
 	err := r.write(db, now, add)
-	if err == errUnrecordable && r.log.exists {
-		err = r.write(db, now, func(l *log, b *batch) {
-			l.trim(b, now, l.size()-1)
-			add(l, b)
-		})
-	}
-	if err == errUnrecordable && r.log.exists {
-		err = r.write(db, now, func(l *log, b *batch) {
-			l.dropAll(b)
-			if add(l, b); l.size() == 0 {
-				l.addEvent(b, now, Reset, flagResync, "")
-			}
-		})
-	}
 	if err == errUnrecordable {
-		return &sqlite.Error{Code: sqlite.CodeFull, Message: "the disks have no room for the change feed"}
+		return errNoRoom
 	}
 	return err
 }
@@ -277,8 +332,8 @@ func (r *Recorder) eventOf(db sqlite.Aside) (_ Event, flags uint64, detail []byt
 	case err != nil:
 		return "", 0, nil, err
 	case altered.opaque || len(altered.byName) > 0 || now.tablesSum != r.catalog.tablesSum:
-		if r.conn.Undoings() == r.seen.undoings && !r.Disk.Full() && altered.explain(&r.catalog, &now) {
-			detail = altered.encode()
+		if r.conn.Undoings() == r.seen.undoings && !r.mustFit() && altered.explain(&r.catalog, &now) {
+			detail = altered.encode(r.Fifth)
 		}
 		if int64(len(detail)) > min(maxEntry, r.want.maxSize(r.sizeLimit))/2 {
 			detail = nil
@@ -308,12 +363,17 @@ func (r *Recorder) addRows(db sqlite.Aside, now int64, actor string) error {
 		flags = flagPartial
 	}
 	entry, most := appendHeader(r.entry[:0], "", flags, actor), min(maxEntry, r.want.maxSize(r.sizeLimit))
+	if r.mustFit() {
+		most = min(most, maxEntryOfRelief)
+	}
 	empty := len(entry)
 	err := r.notes.eachChange(db, r.conn.Undoings() != r.seen.undoings, func(t *table, c *Change) error {
-		if int64(len(entry)+contentSize(c.New)) > most || !r.notes.cover(len(entry)+contentSize(c.New)) {
+		if size := len(entry) + contentSize(c.New); int64(size) > most {
 			return errUnrecordable
+		} else if !r.notes.cover(size) {
+			return sqlite.ErrNoMemory
 		}
-		entry = appendChange(entry, r.shapes.of(t), c)
+		entry = appendChange(entry, r.shapes.of(t, r.Fifth), c)
 		return nil
 	})
 	if cap(entry) <= freeNotes {
@@ -335,14 +395,16 @@ func (r *Recorder) addRows(db sqlite.Aside, now int64, actor string) error {
 	}
 	err = r.write(db, now, func(l *log, b *batch) {
 		r.shapes.save(b)
-		l.add(b, now, entry)
+		if l.add(b, now, entry); r.Disk.Full() {
+			l.leaveRoomForReset(b)
+		}
 	})
 	r.shapes.unsaved = nil
 	return err
 }
 
 func (r *Recorder) isPlainAppend(now int64, size int) bool {
-	return len(r.shapes.unsaved) == 0 && !r.log.needsTrim(now, r.want.maxSize(r.sizeLimit), size) && !r.mustFit()
+	return len(r.shapes.unsaved) == 0 && !r.log.needsTrim(now, r.want.maxSize(r.sizeLimit), size) && !r.Disk.Full()
 }
 
 func contentSize(values []sqlite.Value) (size int) {

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -25,8 +26,8 @@ func refusal(format string, args ...any) error {
 type reversal struct {
 	shapes map[int64]*Shape
 	body   body
-	rows   map[string]bool // see identify
-	tables []string
+	tables map[string]*table // those that it has changed
+	rows   map[string]*trail // see identify
 }
 
 func (r *Recorder) revert(p position, dryRun bool, actor string) error {
@@ -37,22 +38,21 @@ func (r *Recorder) revert(p position, dryRun bool, actor string) error {
 	}
 	var v reversal
 	err := r.conn.StepAside(func(db sqlite.Aside) error {
-		if err := v.load(db, p, r.Now().UnixMicro()-r.log.Keep.Microseconds()); err != nil {
+		if err := v.load(db, p, r.now()-r.log.Keep.Microseconds()); err != nil {
 			return err
-		} else if err := v.checkLater(db, p.Seq); err != nil {
+		} else if err := eachLater(db, p.Seq, refuseEvent); err != nil {
 			return err
-		}
-		for _, name := range v.tables {
-			if t := r.catalog.tables[name]; t == nil {
-				return errDamaged // or there would be an event
-			} else if err := t.describe(db); err != nil {
-				return err
-			}
+		} else if err := v.findRows(db, r.catalog); err != nil {
+			return err
+		} else if err := eachLater(db, p.Seq, v.follow); err != nil {
+			return err
+		} else if err := v.checkRows(); err != nil {
+			return err
 		}
 		return v.checkFullText(db)
 	})
 	if err == nil {
-		err = v.apply(r.conn, r.catalog, dryRun)
+		err = v.apply(r.conn, dryRun)
 	}
 	if e, ok := err.(*sqlite.Error); ok && e.Code == sqlite.CodeConstraint {
 		return refusal("it would break a constraint: %s", e.Message)
@@ -62,18 +62,10 @@ func (r *Recorder) revert(p position, dryRun bool, actor string) error {
 	return r.Settle(actor)
 }
 
-func identify(c *Change) string {
-	row := c.New
-	if c.Op == Delete {
-		row = c.Old
-	}
-	return string(appendValues(append([]byte(c.Table), 0), c.keyOf(nil, row, c.ID)))
-}
-
 func (v *reversal) load(db sqlite.Aside, p position, expired int64) error {
 	b, damage := batch{db: db}, error(nil)
 	var record []byte
-	v.shapes, v.rows = map[int64]*Shape{}, map[string]bool{}
+	v.shapes = map[int64]*Shape{}
 	b.query(allShapes, func(row *sqlite.Stmt) {
 		shape, err := parseShape(row.Column(2).Bytes)
 		v.shapes[row.Column(0).Int], damage = shape, cmp.Or(damage, err)
@@ -93,34 +85,7 @@ func (v *reversal) load(db sqlite.Aside, p position, expired int64) error {
 	case v.body.flags&flagPartial != 0:
 		return refusal("the commit also changed tables' definitions, or wrote to a virtual table or to one that the feed does not record")
 	}
-	return v.body.eachChange(v.shapes, func(c *Change) error {
-		if v.rows[identify(c)] = true; !slices.Contains(v.tables, c.Table) {
-			v.tables = append(v.tables, c.Table)
-		}
-		return nil
-	})
-}
-
-func (v *reversal) checkLater(db sqlite.Aside, seq int64) (obstacle error) {
-	err := db.Run("SELECT id, record FROM "+TableName+" WHERE id > ? ORDER BY id", func(row *sqlite.Stmt) {
-		if obstacle != nil {
-			return
-		}
-		var later body
-		if later, obstacle = parseBody(row.Column(1).Bytes); obstacle != nil {
-			return
-		} else if later.event != "" {
-			obstacle = refusal("the event %q has followed it, as number %d", later.event, row.Column(0).Int)
-			return
-		}
-		obstacle = later.eachChange(v.shapes, func(c *Change) error {
-			if slices.Contains(v.tables, c.Table) && v.rows[identify(c)] {
-				return refusal("commit number %d has changed one of its rows of %.60q since; revert that first", row.Column(0).Int, c.Table)
-			}
-			return nil
-		})
-	}, sqlite.Int(seq))
-	return cmp.Or(err, obstacle)
+	return nil
 }
 
 // checkFullText refuses if an index takes its content from one of the tables, or from a view, which may show one.
@@ -128,7 +93,7 @@ func (v *reversal) checkFullText(db sqlite.Aside) error {
 	objects, err := db.Schema().Objects()
 	mayShowRows := func(name string) bool {
 		named := func(other string) bool { return sqltext.SameName(name, other) }
-		return slices.ContainsFunc(v.tables, named) ||
+		return slices.ContainsFunc(slices.Collect(maps.Keys(v.tables)), named) ||
 			slices.ContainsFunc(objects, func(o schema.Object) bool { return o.Type == "view" && named(o.Name) })
 	}
 	for _, o := range objects {
@@ -142,7 +107,7 @@ func (v *reversal) checkFullText(db sqlite.Aside) error {
 }
 
 // apply first deletes all that the commit has left, so that no order of rows can break a UNIQUE.
-func (v *reversal) apply(conn *sqlite.Conn, c catalog, dryRun bool) error {
+func (v *reversal) apply(conn *sqlite.Conn, dryRun bool) error {
 	conn.SetAccess(sqlite.System)
 	conn.Enter(sqlite.Session{NoForeignKeys: true})
 	defer conn.Enter(sqlite.Session{}) // which forgets the statements that were compiled without triggers
@@ -157,12 +122,13 @@ func (v *reversal) apply(conn *sqlite.Conn, c catalog, dryRun bool) error {
 			if change.Op == Delete {
 				return nil
 			}
-			sql := "DELETE FROM main." + sqltext.Quoted(change.Table) + c.tables[change.Table].where
-			return conn.Query(sql, change.keyOf(nil, change.New, change.ID), nil)
+			t := v.tables[change.Table]
+			rowid := v.rows[identify(t, change.New, change.ID)].rowid
+			return conn.Query("DELETE FROM main."+sqltext.Quoted(change.Table)+t.where, change.keyOf(nil, change.New, rowid), nil)
 		})
 	}
 	if err == nil {
-		err = v.body.eachChange(v.shapes, func(change *Change) error { return putBack(conn, change) })
+		err = v.putAllBack(conn)
 	}
 	if err != nil {
 		return err
@@ -174,13 +140,37 @@ func (v *reversal) apply(conn *sqlite.Conn, c catalog, dryRun bool) error {
 	return conn.Query("COMMIT", nil, nil)
 }
 
-func putBack(conn *sqlite.Conn, c *Change) error {
-	if c.Op == Insert {
-		return nil
+// putAllBack gives a row that has a primary key a new rowid, if another has taken its own. Those come last, and so take no other's.
+func (v *reversal) putAllBack(conn *sqlite.Conn) error {
+	displaced := map[string]bool{}
+	err := v.body.eachChange(v.shapes, func(c *Change) (err error) {
+		t, taken := v.tables[c.Table], false
+		if c.Op == Insert {
+			return nil
+		} else if hasPrimaryKey(t, c.Old) {
+			err = conn.Query("SELECT 1 FROM main."+sqltext.Quoted(c.Table)+t.where, []sqlite.Value{sqlite.Int(c.ID)}, func(*sqlite.Stmt) { taken = true })
+		}
+		if err != nil || taken {
+			displaced[identify(t, c.Old, c.ID)] = true
+			return err
+		}
+		return putBack(conn, c, len(c.Key) == 0)
+	})
+	if err != nil || len(displaced) == 0 {
+		return err
 	}
+	return v.body.eachChange(v.shapes, func(c *Change) error {
+		if c.Op == Insert || !displaced[identify(v.tables[c.Table], c.Old, c.ID)] {
+			return nil
+		}
+		return putBack(conn, c, false)
+	})
+}
+
+func putBack(conn *sqlite.Conn, c *Change, withRowID bool) error {
 	var names []string
 	var values []sqlite.Value
-	if len(c.Key) == 0 {
+	if withRowID {
 		names, values = append(names, c.RowID), append(values, sqlite.Int(c.ID))
 	}
 	for i, column := range c.Columns {

@@ -1,0 +1,125 @@
+package feeds
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/format"
+)
+
+// callTell has a node pass its topology on to one of its cell. It answers false if it takes that one for down.
+const callTell rpc.Method[string, bool] = "feed-tell"
+
+// clearAtOnce is how many databases a node wakes at a time, to delete their feeds.
+const clearAtOnce = 16
+
+// SetAll gives a setting to all databases, present and future. It succeeds only once every node that can lead has that,
+// and if it is off, once every feed is deleted. Otherwise a database takes it with its next commit or read.
+func (f *Feeds) SetAll(ctx context.Context, s feed.Setting) error {
+	if err := f.refresh(ctx, s); err != nil {
+		return err
+	}
+	err := f.members.Amend(ctx, func(t *topology.Topology) error {
+		// Databases keep their editions through a recovery or a rescue of the root, which takes the count back.
+		if s.Edition = max(t.Feed.Edition+1, f.Wall().UnixMicro()); t.Allows(format.Fifth) {
+			s.Cleared = t.Feed.LastOff()
+		}
+		t.Feed = s
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	ctx = context.WithoutCancel(ctx) // a caller that leaves must not leave the work half done
+	if err = f.spread(ctx); !s.On {
+		err = errors.Join(err, f.clearAll(ctx))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the setting is made, but %v; repeat this once those are back", outcome.ErrUnknown, err)
+	}
+	return nil
+}
+
+// spread tells all nodes of this one's topology. One of each cell may be left that none of its mates hears: that has no majority.
+func (f *Feeds) spread(ctx context.Context) error {
+	nodes := f.present()
+	told := make([]bool, len(nodes))
+	work.Each(nodes, fanOut, func(i int, n topology.Node) { told[i], _ = f.tellHere(ctx, n.Name) })
+	var unaware []string
+	for i, n := range nodes {
+		if told[i] {
+			continue
+		}
+		reached, unheard := false, true
+		for k, mate := range nodes {
+			if k == i || mate.Cell != n.Cell || reached {
+				continue
+			} else if !told[k] {
+				unheard = false
+				continue
+			}
+			asking, cancel := context.WithTimeout(ctx, env.Patience)
+			var err error
+			reached, err = callTell.Call(asking, f.Peers, mate.Name, n.Name)
+			cancel()
+			unheard = unheard && err == nil
+		}
+		if !reached && !unheard {
+			unaware = append(unaware, n.Name)
+		}
+	}
+	if unaware != nil {
+		return fmt.Errorf("the nodes %v have not heard of it, and may still go by the last one", unaware)
+	}
+	return nil
+}
+
+func (f *Feeds) tellHere(ctx context.Context, node string) (told bool, _ error) {
+	if err := f.members.Check(); err != nil || f.Down(node) {
+		return false, err
+	}
+	err := f.members.Spread(ctx, []string{node})
+	if err != nil && f.Down(node) { // it has only just died
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// present returns the members but for the lost. What only one of those has is lost with it, so its silence hides nothing.
+func (f *Feeds) present() []topology.Node {
+	return slices.DeleteFunc(slices.Clone(f.members.View().Members()), func(n topology.Node) bool { return n.Lost })
+}
+
+// clearAll reads each database's feed, which makes that follow the setting.
+func (f *Feeds) clearAll(ctx context.Context) error {
+	all, err := f.Changed(ctx, ctx, "", "")
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	var failed []string
+	work.Each(all.Databases, clearAtOnce, func(_ int, d Version) {
+		a, err := f.readOnce(ctx, Query{Name: d.Name})
+		if a.Close(); err != nil && !errors.Is(err, outcome.ErrNotFound) {
+			mu.Lock()
+			defer mu.Unlock()
+			failed = append(failed, d.Name)
+		}
+	})
+	switch {
+	case len(failed) > 0:
+		return fmt.Errorf("%d databases do not answer and may still have their feeds, among them %s", len(failed), slices.Min(failed))
+	case !all.Certain:
+		return fmt.Errorf("the databases of the nodes %v may still have their feeds", all.SilentNodes)
+	}
+	return nil
+}

@@ -1,0 +1,249 @@
+package consumers
+
+import (
+	"cmp"
+	"context"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/database/feed"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+)
+
+// A mirror's table has the columns that any database's table of that name has. One has its sources' affinity if they agree,
+// and otherwise none, so that no value is ever converted. The same goes for its collation.
+//
+// A job that needs more columns, or fewer types, makes that change before it writes. The opposite can wait: see tidy.go.
+
+const (
+	firstColumns = "(_database TEXT, _key, "
+	// maxColumns is what SQLite leaves for the sources'.
+	maxColumns = 2000 - 2
+	// rebuiltTable holds a table's rows while that is made anew.
+	rebuiltTable = "_flotilla_rebuilt"
+	// To add a column takes about as long as to copy rowsPerColumn, in a large schema.
+	rowsPerColumn = 5000
+	binary        = "BINARY"
+)
+
+// affinityOf follows SQLite's rules, but does not tell INTEGER from NUMERIC, which store and compare alike.
+func affinityOf(declared string) string {
+	has := func(parts ...string) bool {
+		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(sqltext.Upper(declared), part) })
+	}
+	switch {
+	case has("INT"):
+		return "NUMERIC"
+	case has("CHAR", "CLOB", "TEXT"):
+		return "TEXT"
+	case declared == "" || has("BLOB"):
+		return ""
+	case has("REAL", "FLOA", "DOUB"):
+		return "REAL"
+	}
+	return "NUMERIC"
+}
+
+// shared returns what two types agree on.
+func shared(a, b feed.Type) feed.Type {
+	if affinityOf(a.Declared) != affinityOf(b.Declared) {
+		a.Declared = ""
+	} else if !sqltext.SameName(a.Declared, b.Declared) {
+		a.Declared = affinityOf(a.Declared)
+	}
+	if a.Collation != b.Collation {
+		a.Collation = binary
+	}
+	return a
+}
+
+// actAlike reports whether no query could tell two types apart.
+func actAlike(a, b feed.Type) bool {
+	return affinityOf(a.Declared) == affinityOf(b.Declared) && cmp.Or(a.Collation, binary) == cmp.Or(b.Collation, binary)
+}
+
+var plainType = regexp.MustCompile(`^[\w (),]{1,64}$`)
+
+// definition is the inverse of parseColumn.
+func (c column) definition() string {
+	sql := sqltext.Quoted(c.Name)
+	if !plainType.MatchString(c.Declared) {
+		c.Declared = affinityOf(c.Declared)
+	}
+	if c.Declared != "" {
+		sql += " " + sqltext.Quoted(c.Declared)
+	}
+	if cmp.Or(c.Collation, binary) != binary {
+		sql += " COLLATE " + sqltext.Quoted(c.Collation)
+	}
+	return sql
+}
+
+func parseColumn(definition string) column {
+	w := sqltext.Words(definition)
+	c := column{w.Name(), feed.Type{Collation: binary}}
+	for len(w) > 0 {
+		if w.Take("COLLATE") {
+			c.Collation = w.Name()
+		} else {
+			c.Declared = w.Name()
+		}
+	}
+	return c
+}
+
+// columnsOf returns the sources' columns that a table of the mirror has.
+func (t *tables) columnsOf(table string) (columns []column, exists bool, _ error) {
+	err := t.query("SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE AND instr(sql, ?)", func(row []driver.Value) {
+		sql := row[0].(string)
+		items := sqltext.Items(sql)
+		for _, item := range items[2 : len(items)-1] { // the last is the primary key
+			columns = append(columns, parseColumn(item.Of(sql)))
+		}
+		exists = true
+	}, table, firstColumns)
+	return columns, exists, err
+}
+
+// define runs a statement that is not worth keeping.
+func (t *tables) define(statements ...string) (err error) {
+	for i := 0; i < len(statements) && err == nil; i++ {
+		var stmt driver.Stmt
+		if stmt, err = t.conn.Prepare(statements[i]); err == nil {
+			_, err = stmt.(driver.StmtExecContext).ExecContext(context.Background(), nil)
+			stmt.Close()
+		}
+	}
+	return err
+}
+
+func createTable(table string, columns []column) string {
+	var sql strings.Builder
+	sql.WriteString("CREATE TABLE main." + sqltext.Quoted(table) + firstColumns)
+	for _, c := range columns {
+		sql.WriteString(c.definition() + ", ")
+	}
+	return sql.String() + "PRIMARY KEY (_database, _key)) WITHOUT ROWID"
+}
+
+// widen makes a table fit for a database's rows, which have these columns.
+func (t *tables) widen(database, table string, needed []column) error {
+	present, exists, err := t.columnsOf(table)
+	if err != nil {
+		return err
+	} else if !exists {
+		return t.define(createTable(table, needed))
+	}
+	columns, retyped, theirs := slices.Clone(present), false, byName(needed)
+	for i, c := range present {
+		name := sqltext.Upper(c.Name)
+		if other, isNeeded := theirs[name]; isNeeded && !actAlike(c.Type, other.Type) {
+			columns[i].Type = shared(c.Type, other.Type)
+			retyped = retyped || !actAlike(c.Type, columns[i].Type)
+			t.markUntidy(table)
+		}
+		delete(theirs, name)
+	}
+	for _, c := range needed {
+		if _, isNew := theirs[sqltext.Upper(c.Name)]; isNew {
+			columns = append(columns, c)
+		}
+	}
+	added := columns[len(present):]
+	if len(columns) > maxColumns {
+		if columns, err = t.makeRoom(database, table, columns, needed); err != nil {
+			return err
+		}
+		return t.rebuild(table, present, columns)
+	}
+	isLarge := len(added) <= 1
+	if !retyped && !isLarge {
+		isLarge, err = t.finds("SELECT 1 FROM main."+sqltext.Quoted(table)+" LIMIT 1 OFFSET ?", int64(rowsPerColumn*len(added)))
+	}
+	if err == nil && (retyped || !isLarge) {
+		return t.rebuild(table, present, columns)
+	}
+	for i := 0; i < len(added) && err == nil; i++ {
+		err = t.define("ALTER TABLE main." + sqltext.Quoted(table) + " ADD " + added[i].definition())
+	}
+	return err
+}
+
+// rebuild gives a table other columns, and keeps the user's indexes and triggers. It copies the rows twice, since any ALTER
+// TABLE has SQLite read the whole schema again.
+func (t *tables) rebuild(table string, present, columns []column) error {
+	names, had := "_database, _key", byName(present)
+	for _, c := range columns {
+		if _, kept := had[sqltext.Upper(c.Name)]; kept {
+			names += ", " + sqltext.Quoted(c.Name)
+		}
+	}
+	quoted := "main." + sqltext.Quoted(table)
+	statements := []string{
+		"CREATE TABLE main." + rebuiltTable + " AS SELECT " + names + " FROM " + quoted,
+		"DROP TABLE " + quoted,
+		createTable(table, columns),
+		"INSERT INTO " + quoted + "(" + names + ") SELECT * FROM main." + rebuiltTable,
+		"DROP TABLE main." + rebuiltTable,
+	}
+	err := t.query("SELECT sql FROM main.sqlite_schema WHERE type IN ('index', 'trigger') AND tbl_name = ? COLLATE NOCASE AND sql NOT NULL",
+		func(row []driver.Value) { statements = append(statements, row[0].(string)) }, table)
+	if err != nil {
+		return err
+	}
+	return t.define(statements...)
+}
+
+var errEvicted = errors.New("it has had to make way for the columns of others")
+
+// makeRoom returns no more than maxColumns of a table's. It leaves out those that nobody needs, and then evicts the database
+// that has the most to itself, unless that is the one which asks. So no tenant keeps another from adding a column.
+func (t *tables) makeRoom(database, table string, columns, needed []column) ([]column, error) {
+	for wanted := byName(needed); ; {
+		all, err := t.layouts("")
+		if err != nil {
+			return nil, err
+		}
+		users := map[string][]string{} // up to two of each column's, by its name in upper case
+		err = t.query("SELECT min(name), max(name), schema FROM "+placesTable+" WHERE schema NOT NULL GROUP BY schema", func(row []driver.Value) {
+			for name, theirs := range all[row[2].(string)] {
+				for i := 0; i < len(theirs) && sqltext.SameName(name, table); i++ {
+					c := sqltext.Upper(theirs[i].Name)
+					users[c] = slices.Compact(append(users[c][:min(len(users[c]), 2)], row[0].(string), row[1].(string)))
+				}
+			}
+		})
+		own := map[string]int{}
+		columns = slices.DeleteFunc(columns, func(c column) bool {
+			_, isWanted := wanted[sqltext.Upper(c.Name)]
+			others := users[sqltext.Upper(c.Name)]
+			if isWanted {
+				others = slices.Compact(append(others, database))
+			}
+			if len(others) == 1 {
+				own[others[0]]++
+			}
+			return len(others) == 0
+		})
+		if err != nil || len(columns) <= maxColumns {
+			return columns, err
+		}
+		widest := database
+		for name, count := range own {
+			if count > own[widest] {
+				widest = name
+			}
+		}
+		if widest == database {
+			return nil, fmt.Errorf("the mirror's table %.60q would have over 2,000 columns, of which %d are this database's alone; "+
+				"give it a mirror of its own, through a token that has --match", table, own[database])
+		} else if err := cmp.Or(t.replace(widest, nil, false), t.putPlace(widest, place{version: versionUnsure})); err != nil {
+			return nil, err
+		}
+		t.evicted(widest)
+	}
+}

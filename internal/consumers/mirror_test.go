@@ -1,0 +1,233 @@
+package consumers
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+)
+
+func (f *fleet) expectFailed(want string) {
+	f.Helper()
+	err := f.mirrorOnce()
+	if e, ok := errors.AsType[*IncompleteError](err); !ok || strings.Join(e.Failed, " ") != want {
+		f.Errorf("the mirror ends with %v, and should have failed for %s", err, want)
+	}
+}
+
+func TestTheMirrorComparesAsItsSourcesDo(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const table = "CREATE TABLE p(account TEXT, payee TEXT COLLATE NOCASE, amount DECIMAL(12, 2), rate REAL)"
+		f.exec("acme", table, "INSERT INTO p VALUES ('1200', 'Acme', 150.5, 1), ('4400', 'ACME', 20, 2)",
+			"CREATE TABLE s(a ANY) STRICT", "INSERT INTO s VALUES ('007')")
+		conditions := []string{"account BETWEEN 4000 AND 4999", "amount >= '100.00'", "payee = 'acme'", "rate = '2'"}
+		compare := func() {
+			f.Helper()
+			f.check(f.mirrorOnce())
+			for _, c := range conditions {
+				f.expect("SELECT count(*) FROM p WHERE _database = 'acme' AND "+c, f.askSource("acme", "SELECT count(*) FROM p WHERE "+c))
+			}
+		}
+		compare()
+		f.expect("SELECT quote(a) FROM s", "'007'")
+		f.expect("CREATE INDEX mine ON p(payee, rate)", "")
+		f.exec("acme", "ALTER TABLE p ADD code VARCHAR(9) COLLATE RTRIM DEFAULT '7 '")
+		conditions = append(conditions, "code = 7")
+		if compare(); f.exports != 1 {
+			t.Errorf("it has made %d copies", f.exports)
+		}
+
+		f.exec("bolt", "CREATE TABLE p(account INT, payee TEXT, amount TEXT, rate INT)", "INSERT INTO p VALUES (7, 'b', '007', 3)")
+		f.check(f.mirrorOnce())
+		const values = "SELECT group_concat(quote(account) || quote(amount) || quote(rate), ' ') FROM p"
+		f.expect(values, "'1200'150.51.0 '4400'202.0 7'007'3")
+		if !strings.Contains(f.logged(), "column=amount") {
+			t.Errorf("it does not say that the types differ:\n%s", f.logged())
+		}
+		f.delete("bolt")
+		compare()
+		f.expect(values, "'1200'150.51.0 '4400'202.0")
+		f.expect("SELECT name FROM sqlite_schema WHERE type = 'index' AND tbl_name = 'p'", "mine")
+	})
+}
+
+func TestAMirrorWithoutTypesGetsThem(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.earlier = true
+		f.exec("acme", "CREATE TABLE t(a TEXT)", "INSERT INTO t VALUES (1)")
+		f.check(f.mirrorOnce())
+		for _, sql := range []string{ // which leaves it as release 0.2 would have
+			`UPDATE _flotilla_schemas SET id = 'old', tables = '{"t":["a"]}'`, "UPDATE _flotilla_databases SET schema = 'old'", "DROP TABLE t",
+			`CREATE TABLE "t"(_database TEXT, _key, PRIMARY KEY (_database, _key)) WITHOUT ROWID`, `ALTER TABLE "t" ADD "a"`,
+			"INSERT INTO t VALUES ('acme', 1, '1')",
+		} {
+			f.expect(sql, "")
+		}
+		f.check(f.mirrorOnce())
+		f.expect("SELECT count(*) FROM t WHERE a = 1", "1")
+		f.exec("acme", "ALTER TABLE t ADD b TEXT DEFAULT 2") // whose event has no types
+		f.check(f.mirrorOnce())
+		f.expect("SELECT count(*) FROM t WHERE b = 2", "1")
+	})
+}
+
+func TestAUsersUniqueIndexCostsNoRow(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const table, all = "CREATE TABLE u(id INTEGER PRIMARY KEY, email UNIQUE)", "SELECT group_concat(_database || id || email, ' ' ORDER BY _database, id) FROM u"
+		f.exec("acme", table, "INSERT INTO u VALUES (1, 'a'), (2, 'b')")
+		f.exec("bolt", table)
+		f.check(f.mirrorOnce())
+		f.expect("CREATE UNIQUE INDEX by_email ON u(email)", "")
+		f.exec("acme", "BEGIN", "UPDATE u SET email = id", "UPDATE u SET email = char(99 - id)", "COMMIT")
+		f.check(f.mirrorOnce())
+		f.exec("bolt", "INSERT INTO u VALUES (1, 'a')")
+		f.exec("copied", table, "INSERT INTO u VALUES (1, 'b')")
+		f.expectFailed("bolt copied")
+		f.expect(all, "acme1b acme2a")
+
+		f.expect("DROP INDEX by_email", "")
+		f.check(f.mirrorOnce())
+		f.expect(all, "acme1b acme2a bolt1a copied1b")
+	})
+}
+
+func TestTheMirrorNeverShowsHalfOfAMigration(t *testing.T) {
+	for name, rows := range map[string]int{"the rows have a page of their own": 40_000, "they are a reset": 260_000} {
+		t.Run(name, func(t *testing.T) {
+			withFleet(t, func(f *fleet) {
+				f.exec("acme", "CREATE TABLE t(euros)", fmt.Sprint(numbers, "INSERT INTO t SELECT 1 FROM n LIMIT ", rows))
+				f.check(f.mirrorOnce())
+				for range map[bool]int{true: 999}[rows > 250_000] { // so that the page ends with the event
+					f.exec("acme", "UPDATE t SET euros = -euros WHERE rowid = 1")
+				}
+				f.exec("acme", "BEGIN", "ALTER TABLE t ADD cents DEFAULT 0", "UPDATE t SET cents = 100", "COMMIT")
+				f.exec("acme", "INSERT INTO t VALUES (1, 100)")
+				f.onRead = func(string) {
+					if got := f.ask("SELECT count(*) FROM t WHERE cents = 0"); got != "0" && !strings.Contains(got, "no such column") {
+						t.Errorf("%s rows have a value that was never committed", got)
+					}
+				}
+				f.check(f.mirrorOnce())
+				f.expect("SELECT sum(cents) / 100 FROM t", fmt.Sprint(rows+1))
+			})
+		})
+	}
+}
+
+func TestNoTenantsNamesStopTheMirror(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		for _, name := range []string{"pragma_application_id", "pragma_table_info", "export", `"a""(b, c)"`} {
+			f.exec("acme", "CREATE TABLE "+name+`(application_id "x""); --" COLLATE NOCASE, "collate" 'primary key', _key)`,
+				"INSERT INTO "+name+" VALUES ('a', 1, 2)")
+		}
+		f.exec("acme", "CREATE TABLE notes_content(body)", "INSERT INTO notes_content VALUES ('kept')",
+			"CREATE VIRTUAL TABLE notes USING fts5(body, content = notes_content)")
+		for range 2 {
+			f.check(f.mirrorOnce())
+		}
+		f.expect(`SELECT count(*) FROM "a""(b, c)" WHERE application_id = 'A'`, "1")
+		f.expect("SELECT body FROM notes_content", "kept")
+	})
+}
+
+func columnsNamed(prefix string, count int) string {
+	names := make([]string, count)
+	for i := range names {
+		names[i] = fmt.Sprint(prefix, i)
+	}
+	return strings.Join(names, ", ")
+}
+
+func TestTheWidestTenantMakesWay(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.exec("acme", "CREATE TABLE t(a, b)", "INSERT INTO t VALUES (1, 2)")
+		f.exec("wide", "CREATE TABLE t("+columnsNamed("c", 1996)+")", "INSERT INTO t(c0) VALUES (1)")
+		f.check(f.mirrorOnce())
+		f.exec("acme", "ALTER TABLE t ADD more DEFAULT 3")
+		f.expectFailed("wide")
+		f.expect("SELECT group_concat(_database || more) FROM t", "acme3")
+		f.expectFailed("wide")
+		f.exec("wide", "ALTER TABLE t DROP c1")
+		f.check(f.mirrorOnce())
+		f.expect("SELECT count(*) FROM t", "2")
+	})
+}
+
+// Each change to the file's schema can have SQLite read all of that again, while all other databases wait.
+func TestATablesColumnsComeAndGoAtOnce(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		changes := func(statements ...string) (count int) {
+			var before int
+			fmt.Sscan(f.ask("PRAGMA schema_version"), &before)
+			f.exec("acme", statements...)
+			f.check(f.mirrorOnce())
+			fmt.Sscan(f.ask("PRAGMA schema_version"), &count)
+			return count - before
+		}
+		for _, columns := range []string{columnsNamed("a", 100), columnsNamed("b", 100), "b0"} {
+			if count := changes("DROP TABLE IF EXISTS t", "CREATE TABLE t("+columns+")", "INSERT INTO t DEFAULT VALUES"); count > 20 {
+				t.Errorf("the schema has changed %d times", count)
+			}
+		}
+		f.expect("SELECT group_concat(name) FROM pragma_table_info('t')", "_database,_key,b0")
+	})
+}
+
+func TestAUsersIndexOutlastsItsTablesAbsence(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.exec("acme", "CREATE TABLE t(a)")
+		f.check(f.mirrorOnce())
+		f.expect("CREATE INDEX mine ON t(a)", "")
+		f.delete("acme")
+		f.check(f.mirrorOnce())
+		f.expect("SELECT name FROM sqlite_schema WHERE name = 'mine'", "mine")
+	})
+}
+
+func TestALargeCommitIsNotHeldInMemory(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const rows = 20_000
+		f.exec("acme", "CREATE TABLE t("+columnsNamed(strings.Repeat("c", 100), 16)+", paid)", fmt.Sprint(numbers, "INSERT INTO t(paid) SELECT 0 FROM n LIMIT ", rows))
+		f.check(f.mirrorOnce())
+		f.exec("acme", "UPDATE t SET paid = 1") // which is 70 MB in JSON
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		f.check(f.mirrorOnce())
+		if runtime.ReadMemStats(&after); after.HeapSys-min(before.HeapSys, after.HeapSys) > 64<<20 {
+			t.Errorf("the heap has grown from %d bytes to %d", before.HeapSys, after.HeapSys)
+		}
+		f.expect("SELECT sum(paid) FROM t", fmt.Sprint(rows))
+	})
+}
+
+func TestADeadCellIsLagAndHoldsUpNoOther(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.exec("acme", "CREATE TABLE t(a)")
+		for i := range 100 {
+			f.exec(fmt.Sprint("far", i), "CREATE TABLE t(a)", "INSERT INTO t VALUES (0)")
+		}
+		f.check(f.mirrorOnce())
+		for i := range 100 {
+			f.silent[fmt.Sprint("far", i)] = true
+		}
+		if _, ok := errors.AsType[*IncompleteError](f.mirrorOnce()); !ok {
+			t.Error("with Once it has succeeded")
+		}
+		defer f.start(f.mirror)()
+		time.Sleep(time.Second)
+		f.exec("acme", "INSERT INTO t VALUES (1)")
+		f.delete("far0")
+		time.Sleep(2 * time.Second)
+		f.expect("SELECT sum(a) || ' ' || count(*) FROM t", "1 101")
+		if time.Sleep(time.Minute); f.lag() < 60 {
+			t.Errorf("the lag is %v s", f.lag())
+		}
+		f.locked(func() { clear(f.silent) })
+		if time.Sleep(2 * time.Second); f.lag() > 1 {
+			t.Errorf("afterwards the lag is %v s", f.lag())
+		}
+		f.expect("SELECT count(*) FROM t", "100")
+	})
+}
