@@ -116,3 +116,29 @@ func TestAReplayIsMarkedAndCountsAsACallWithoutRows(t *testing.T) {
 		t.Errorf("it counted as %+v", got)
 	}
 }
+
+func TestWritesThatCancelOutInASharedTransactionHaveReceipts(t *testing.T) {
+	const change = "UPDATE account SET balance = balance + ?"
+	for name, shape := range map[string]func(amount int) Call{
+		"statements":   func(amount int) Call { return statementOf("", amount, change) },
+		"transactions": func(amount int) Call { return transactionOf("", amount, change) },
+	} {
+		for _, after := range [][]Call{nil, {{Body: body("", "SELECT 1", closeStream)}}} {
+			h := newSharingHost(t, Options{}, "CREATE TABLE account(balance); INSERT INTO account VALUES (1000)")
+			h.together(shape(1), shape(-1), shape(1), shape(-1)) // which compiles them
+			first, _ := ticketed(h.fakeHost, PipelineV3, body("", "SELECT 1"))
+			calls := []Call{shape(10), shape(-10)}
+			for i := range calls {
+				calls[i].Ticket = first.Ticket
+				calls[i].Ticket.Serial += uint64(i)
+			}
+			replies := h.together(append(calls, after...)...)
+			for i, inquiry := range calls {
+				inquiry.Stage = Inquiring
+				if found := <-h.submit(inquiry); found.Status != OK || !bytes.Equal(found.Body, replies[i].Body) {
+					t.Errorf("%s, with %d calls after them: the inquiry about call %d got %v", name, len(after), i, found.Status)
+				}
+			}
+		}
+	}
+}

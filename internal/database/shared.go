@@ -16,6 +16,8 @@ import (
 //  1. The head has nothing of it. So it is committed before any other kind of call is dispatched, and before the turn is.
 //  2. A response that is held is provisional. If the connection goes, its call goes back to the front of the queue. Nobody has
 //     seen anything of it, so it is as if it had not had its turn yet.
+//  3. Its commit may change no byte although its calls have written, as a credit and a debit do. Each of them still needs
+//     an entry in the log, for its receipt: to run one again would apply it twice.
 //
 // So one failure has all those calls run again, and costs the connection. The database then shares nothing for a while.
 // journal/decisions/shared-transactions.md has what that gains.
@@ -95,6 +97,22 @@ func (s *sharing) endBefore(j *job) bool {
 	return err != nil
 }
 
+// endCall follows a call that has shared, and commits unless another may join.
+func (s *sharing) endCall(j *job) error {
+	t := s.t
+	if j.changedRows() {
+		if err := t.head.Touch(); err != nil {
+			return err
+		}
+	}
+	if t.queue.Len() > 0 && t.conn.SharesMore() {
+		return nil
+	}
+	return t.conn.CommitShared()
+}
+
+func (j *job) changedRows() bool { return j.bill.RowsWritten > 0 }
+
 // end commits the shared transaction if there is one, or else has its calls run again.
 func (s *sharing) end() {
 	if !s.isOpen() {
@@ -138,14 +156,14 @@ func (s *sharing) noteHeld(j *job) {
 }
 
 // settle follows the commit, once that is to be kept.
-func (s *sharing) settle(wrote bool) {
+func (s *sharing) settle(changedBytes bool) {
 	if !s.unsettled {
 		return
 	}
 	s.unsettled = false
 	for _, j := range s.t.held {
 		if j.provisional {
-			j.provisional, j.wrote = false, j.wrote && wrote
+			j.provisional, j.wrote = false, changedBytes || j.changedRows()
 		}
 	}
 }

@@ -51,8 +51,8 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	if err == nil {
 		err = t.record(&r)
 	}
-	if r.shared = t.sharing.isOpen(); r.shared && err == nil && (t.queue.Len() == 0 || !t.conn.SharesMore()) {
-		err = t.conn.CommitShared()
+	if r.shared = t.sharing.isOpen(); r.shared && err == nil {
+		err = t.sharing.endCall(j)
 	}
 	staged := t.large.wrote()
 	if staged && err == nil {

@@ -134,6 +134,15 @@ func (h *Head) Size() int64 { return h.size }
 // last Seal. It is 0 if nothing changed, and grows with every write that changes something.
 func (h *Head) Unsealed() int { return h.unsealed }
 
+// Touch counts as a change, so that the next Seal returns a delta even if no byte differs.
+func (h *Head) Touch() error {
+	defer h.unlock()
+	if !h.lock() {
+		return ErrClosed
+	}
+	return h.charge(1)
+}
+
 // ReadAt implements io.ReaderAt.
 func (h *Head) ReadAt(p []byte, off int64) (n int, err error) {
 	defer h.unlock()
