@@ -13,6 +13,9 @@ import (
 // A receipt has its call's response only up to maxReceipted bytes, and while the turn's receipts take less than maxReceipts.
 const maxReceipted, maxReceipts = 32 << 10, 64 << 10
 
+// NoReceipt is the Message that refuses an inquiry for good. Any other refusal of one may pass.
+const NoReceipt = "the call's receipt, if it has one, is not at hand"
+
 // checkTicket reports whether it has dealt with a call, because that is an inquiry or may no longer run.
 func (t *tenant) checkTicket(j *job) bool {
 	if !j.HasTicket() {
@@ -48,7 +51,7 @@ func (t *tenant) inquire(j *job) {
 			j.bill = bill // in place of the attempt's own, whose node may be dead
 			t.answer(j, Reply{Status: OK, Body: response, Recorded: true})
 		default:
-			t.answer(j, notApplied("the call's receipt, if it has one, is not at hand"))
+			t.answer(j, notApplied(NoReceipt))
 		}
 	})
 }

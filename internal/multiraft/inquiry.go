@@ -33,12 +33,38 @@ func (t *Proposer) Inquire(ticket receipts.Ticket, done func(_ receipts.Outcome,
 	g, l := t.group, t.leader
 	ended := l.term > ticket.Term || l.term == ticket.Term && l.fence.Add(ticket.ID)
 	g.n.loop.Post(func() {
-		g.requests.awaitCurrent(needLead, func(err error) {
+		t.inquiries.await(g, func(err error) {
 			outcome, answer := g.n.receipts.Find(&g.receipts, ticket)
 			if err != nil || outcome == receipts.Absent && !ended {
 				outcome, answer = receipts.Unknown, nil
 			}
 			done(outcome, answer, err)
 		})
+	})
+}
+
+// inquiries share their waits for a current view, since all of a database's calls may be asked about at once.
+// They belong to the loop.
+type inquiries struct {
+	underWay bool
+	next     []func(error) // those that came after the present wait began
+}
+
+func (q *inquiries) await(g *group, done func(error)) {
+	if q.next = append(q.next, done); !q.underWay {
+		q.beginWait(g)
+	}
+}
+
+func (q *inquiries) beginWait(g *group) {
+	waiting := q.next
+	q.next, q.underWay = nil, true
+	g.requests.awaitCurrent(needLead, func(err error) {
+		if q.underWay = false; len(q.next) > 0 {
+			q.beginWait(g)
+		}
+		for _, done := range waiting {
+			done(err)
+		}
 	})
 }

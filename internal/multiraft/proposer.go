@@ -27,7 +27,8 @@ type Proposer struct {
 	onLost func()
 	system bool
 	// enclosed belongs to whoever calls Commit.
-	enclosed []byte
+	enclosed  []byte
+	inquiries inquiries
 
 	lost, held atomic.Bool
 	calls      atomic.Int64

@@ -316,6 +316,10 @@ func (r *Router) settle(c *call, reply database.Reply) {
 		return
 	}
 	c.place.notePosition(reply.Position, c.target)
+	if c.Stage == database.Inquiring && reply.Status == database.NotApplied && reply.Message != database.NoReceipt {
+		r.backOff(c, r.now(), reply.Message) // only an inquiry can end the doubt, so a busy leader is asked again
+		return
+	}
 	switch reply.Status {
 	case database.Referred:
 		r.beginVisits(c, reply)

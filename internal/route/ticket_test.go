@@ -78,3 +78,23 @@ func TestAKnownLeaderTurnsNoTicketBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAnInquiryIsRepeatedAtALeaderThatIsBusy(t *testing.T) {
+	withTickets(t, func(w *world) {
+		o, refusals := w.strand(write), 0
+		w.change(func() {
+			w.groups[1].leader = "b"
+			answer := w.nodes["b"].script
+			w.nodes["b"].script = func(c database.Call) database.Reply {
+				if refusals++; refusals <= 3 {
+					return database.Reply{Status: database.NotApplied, Message: "the node is overloaded"}
+				}
+				return answer(c)
+			}
+		})
+		w.isolate("a", refusing)
+		if o.is(database.OK); w.applied("write") != 1 {
+			w.t.Errorf("it was applied %d times", w.applied("write"))
+		}
+	})
+}

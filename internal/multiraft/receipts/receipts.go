@@ -59,7 +59,8 @@ func all(list []byte) iter.Seq2[ID, []byte] {
 }
 
 // maxFenced bounds a Fence. Beyond it, the outcome of an attempt in the present term stays unknown.
-const maxFenced = 1024
+// It has room for all the calls that a database may have under way, several times over.
+const maxFenced = 8192
 
 // A Fence has the attempts that may no longer run in a leader's term. It is safe for concurrent use.
 type Fence struct {
