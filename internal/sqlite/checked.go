@@ -61,6 +61,8 @@ func (k checked) Query(sql string, row func(result.Row), args ...string) error {
 	return k.c.privileged(sql, func(s *Stmt) { row(s) }, args...)
 }
 
+func (k checked) CheckBarred(sql string) error { return checkJoins(k.c, []byte(sql)) }
+
 func (k checked) Scratch(sql string) (schema.DB, func(), error) {
 	scratch, err := Open(bytes.NewReader(nil), Options{MemoryLimit: int64(k.c.c.memory_limit), CountsWork: k.c.c.counts_work != 0})
 	if err != nil {

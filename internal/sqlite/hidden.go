@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
@@ -59,13 +60,7 @@ func checkReads(c *Conn, sql []byte) error {
 	}
 	tables := seen.suspects
 	if w := sqltext.Words(sql); w.Take("CREATE") && w.Take("VIRTUAL") {
-		for len(w) > 0 {
-			if w.TakeByte('=') {
-				tables = append(tables, w.Name())
-			} else {
-				w.Next()
-			}
-		}
+		tables = append(tables, schema.OptionValues(string(sql))...)
 	}
 	for _, table := range tables {
 		if !mayBeHidden(table, "") {

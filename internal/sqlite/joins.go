@@ -15,8 +15,12 @@ import (
 // join names its tables in its own text: behind a view or a subquery, their columns are read in the ordinary way.
 // So SQL that joins by name may not name a table with a hidden or private column. If a view or a trigger does, it
 // is barred, and so is whatever names a view that is.
+//
+// Nor is the authorizer told which virtual table has compiled a statement, and each must read its own index. So one that takes its
+// content from another's index is barred too. That goes by the schema as it is at each statement, whatever order of names has led to it.
 
-const joinRefusal = "%.60s leads to a join with USING or NATURAL of a table that can hold deleted rows; join that with ON"
+const joinRefusal = "%.60s leads to a table that can hold deleted rows, by a join with USING or NATURAL or as the content " +
+	"of a full-text table; join it with ON, or drop the full-text table"
 
 // mentions returns the words of some SQL, without their quotes, that pass a test.
 func mentions(sql []byte, test func(name string) bool) (names []string) {
@@ -68,6 +72,14 @@ func joinedByName(sql []byte) []string {
 		}
 	}
 	return nil
+}
+
+// readUnseen returns the tables that a definition may read unknown to the authorizer, and that by their own names may have hidden columns.
+func readUnseen(sql []byte) []string {
+	if w := sqltext.Words(sql); w.Take("CREATE") && w.Take("VIRTUAL") {
+		return slices.DeleteFunc(schema.OptionValues(string(sql)), func(name string) bool { return !mayBeHidden(name, "") })
+	}
+	return joinedByName(sql)
 }
 
 // hiddenAmong returns one of the tables that has a hidden or private column, or "".
@@ -141,15 +153,15 @@ func (s *storedJoins) beforeAlter(c *Conn) {
 func (s *storedJoins) note(sql []byte) {
 	w := sqltext.Words(sql)
 	s.known = s.known && !w.Take("ALTER") // which can rename a table in a view
-	s.suspected, s.harmless = s.suspected || joinedByName(sql) != nil, false
+	s.suspected, s.harmless = s.suspected || len(readUnseen(sql)) > 0, false
 }
 
 func (s *storedJoins) learn(c *Conn) error {
 	if s.known || s.suspected {
 		return nil
 	}
-	const query = "SELECT sql FROM sqlite_schema WHERE lower(type) IN ('view', 'trigger')"
-	err := c.privileged(query, func(row *Stmt) { s.suspected = s.suspected || joinedByName(row.Column(0).Bytes) != nil })
+	const query = "SELECT sql FROM sqlite_schema WHERE lower(type) NOT IN ('table', 'index') OR NOT coalesce(rootpage > 0, 0)"
+	err := c.privileged(query, func(row *Stmt) { s.suspected = s.suspected || len(readUnseen(row.Column(0).Bytes)) > 0 })
 	s.known = err == nil
 	return err
 }
@@ -163,23 +175,22 @@ func barred(c *Conn) (tables, triggers map[string]bool, _ error) {
 	var found []schema.Object
 	users := map[string][]schema.Object{}
 	for _, o := range objects {
-		if o.Type != "view" && o.Type != "trigger" {
+		var used []string
+		switch {
+		case o.Module() != "":
+			used = schema.OptionValues(o.SQL)
+		case o.Type == "view" || o.Type == "trigger":
+			used = mentions([]byte(o.SQL), func(string) bool { return true })
+		default:
 			continue
 		}
-		if table, err := hiddenAmong(c, joinedByName([]byte(o.SQL))); err != nil {
+		if table, err := hiddenAmong(c, readUnseen([]byte(o.SQL))); err != nil {
 			return nil, nil, err
 		} else if table != "" {
 			found = append(found, o)
 		}
-		for _, name := range mentions([]byte(o.SQL), func(string) bool { return true }) {
-			users[name] = append(users[name], o)
-		}
-	}
-	if slices.ContainsFunc(found, func(o schema.Object) bool { return o.Type == "view" }) {
-		for _, o := range objects { // each module has its own way to spell the view that has its content
-			if w := sqltext.Words(o.SQL); w.Take("CREATE") && w.Take("VIRTUAL") && strings.Contains(o.SQL, "=") {
-				found = append(found, o)
-			}
+		for _, name := range used {
+			users[sqltext.Upper(name)] = append(users[sqltext.Upper(name)], o)
 		}
 	}
 	tables, triggers = map[string]bool{}, map[string]bool{}

@@ -164,12 +164,13 @@ func (c *Conn) StepAside(work func(Aside) error) error {
 	return cmp.Or(c.fault, err)
 }
 
-// Run is Query outside the sandbox. The SQL must have no view or function of a tenant's in it, and row may run no other.
+// Run is QueryPrivate outside the sandbox. The SQL must have no view, virtual table or function of a tenant's in it, and
+// row may run no other.
 func (a Aside) Run(sql string, row func(*Stmt), args ...Value) error {
 	c := a.Conn
-	was := c.guard.off
-	c.guard.off = true
-	defer func() { c.guard.off = was }()
+	off, private := c.guard.off, c.guard.private
+	c.guard.off, c.guard.private = true, true
+	defer func() { c.guard.off, c.guard.private = off, private }()
 	text := unsafe.Slice(unsafe.StringData(sql), len(sql))
 	s := c.statements.find(text)
 	if s == nil || !s.private {

@@ -23,8 +23,9 @@ func (c *Conn) QueryPrivate(sql string, args []Value, row func(*Stmt)) error {
 func (c *Conn) ShowPrivate(on bool) { c.guard.private = on }
 
 // readsAsNull is the authorizer's part.
-func (c *Conn) readsAsNull(table, column string) bool {
-	if column != "record" || c.guard.private || c.guard.vacuuming || !IsReserved(table) {
+func (c *Conn) readsAsNull(table, column string, inView bool) bool {
+	mayRead := c.guard.private && !inView || c.guard.vacuuming
+	if column != "record" || mayRead || !IsReserved(table) {
 		return false
 	}
 	c.guard.volatile = true // or QueryPrivate might find the statement in the cache

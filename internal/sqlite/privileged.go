@@ -27,12 +27,15 @@ func (c *Conn) setOption(o option, on bool) (restore func()) {
 }
 
 // privileged runs one statement outside the sandbox, on the session's clock. The statement is not
-// cached, where a tenant could find it, and leaves the session's counters as they were.
+// cached, where a tenant could find it, and leaves the session's counters as they were. It may use
+// a tenant's views and virtual tables, and so reads no private column.
 func (c *Conn) privileged(sql string, row func(*Stmt), args ...string) error {
 	values := make([]Value, len(args))
 	for i, arg := range args {
 		values[i] = Value{Type: Text, Bytes: []byte(arg)}
 	}
+	defer c.ShowPrivate(c.guard.private)
+	c.ShowPrivate(false)
 	return runPrivileged(c, sql, row, values)
 }
 
@@ -58,8 +61,10 @@ func runPrivileged(c *Conn, sql string, row func(*Stmt), runs ...[]Value) error 
 }
 
 // ReadAside runs a query of Flotilla's own between a session's statements, or ahead of one that is compiled. It leaves
-// the session's access, clock and counters as they were.
+// the session's access, clock and counters as they were. Like [Conn.QueryPrivate], it must involve no object of a tenant's.
 func ReadAside(c *Conn, sql string, args []Value, row func(*Stmt)) error {
+	defer c.ShowPrivate(c.guard.private)
+	c.ShowPrivate(true)
 	defer c.pauseClock()()
 	err := runPrivileged(c, sql, row, args)
 	return cmp.Or(c.fault, err)

@@ -26,7 +26,7 @@ func MentionsReserved(sql []byte) bool { return sqltext.MentionsReserved(sql) }
 // A guard is the state of a connection's authorizer. SQLite consults that whenever it compiles a
 // statement: the tenant's, or one of its own for VACUUM or a virtual table.
 type guard struct {
-	off       bool // the package is configuring the connection
+	off       bool // the SQL is the package's own
 	vacuuming bool
 	private   bool // see Conn.QueryPrivate
 	setting   bool // see Conn.set
@@ -81,10 +81,15 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema, trigger *C.char) 
 	verdict C.int) {
 	c := cgo.Handle(conn).Value().(*Conn)
 	defer c.contain(&verdict, C.SQLITE_DENY)
-	if c.guard.off {
+	inTrigger := trigger != nil
+	// Reads are judged even while the guard is off. A tenant's virtual table compiles its own statements whenever
+	// it is first used, and keeps them for the tenant's.
+	if action == C.SQLITE_READ && c.readsAsNull(C.GoString(a), C.GoString(b), inTrigger) {
+		return C.SQLITE_IGNORE
+	}
+	if c.guard.off && (action != C.SQLITE_READ || c.guard.compiling) {
 		return C.SQLITE_OK
 	}
-	inTrigger := trigger != nil
 	if inTrigger && c.guard.compiling {
 		if c.guard.within == nil {
 			c.guard.within = map[string]bool{}
@@ -97,9 +102,6 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema, trigger *C.char) 
 		}
 	}
 	if action == C.SQLITE_READ {
-		if c.readsAsNull(C.GoString(a), C.GoString(b)) {
-			return C.SQLITE_IGNORE
-		}
 		if c.admitRead(C.GoString(a), C.GoString(b), inTrigger) {
 			return C.SQLITE_OK
 		}

@@ -15,6 +15,8 @@ type Conn interface {
 	Query(sql string, row func(result.Row), args ...string) error
 	// Compile returns the error, if any, of compiling a statement.
 	Compile(sql string) error
+	// CheckBarred fails if a statement names an object that could show hidden columns, which Query would not refuse.
+	CheckBarred(sql string) error
 	// ColumnMetadata returns what no PRAGMA tells of a column.
 	ColumnMetadata(table, column string) (collation string, autoincrement bool, _ error)
 
