@@ -64,6 +64,7 @@ type Monitor struct {
 	groups    *remote.Groups
 	databases *database.Manager
 	router    *route.Router
+	former    *env.FormerNames
 
 	slow     chan database.Activity
 	unlogged atomic.Int64 // slow statements for which that had no room
@@ -73,7 +74,7 @@ type Monitor struct {
 func New(members *members.Members, groups *remote.Groups, databases *database.Manager, router *route.Router) *Monitor {
 	m := &Monitor{
 		Env: members.Env, members: members, groups: groups, databases: databases, router: router,
-		slow: make(chan database.Activity, slowBacklog),
+		former: members.WatchFormerNames(), slow: make(chan database.Activity, slowBacklog),
 	}
 	callQueries.Handle(m.Peers, m.queriesHere)
 	callCancel.Handle(m.Peers, m.cancelHere)
@@ -97,7 +98,7 @@ func (m *Monitor) queriesHere(context.Context, rpc.None) (queries []Query, _ err
 	})
 	for _, a := range activities {
 		q := Query{
-			ID: fmt.Sprintf("%016x-%s", a.ID, m.Self.Name), Database: names[a.Group], SQL: a.SQL,
+			ID: fmt.Sprintf("%016x-%s", a.ID, m.Self.Name), Database: cmp.Or(names[a.Group], m.former.Of(a.Group)), SQL: a.SQL,
 			Seconds: a.Age.Seconds(), Node: m.Self.Name, State: Running,
 		}
 		if a.Idle {

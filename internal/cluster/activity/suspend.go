@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
@@ -92,7 +91,7 @@ func (m *Monitor) suspend(ctx context.Context, db tenants.Ref, to membership.Sus
 	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), nodePatience)
 	defer cancel()
 	c.Version = now.SuspensionVersion
-	work.Each(m.mayRun(db.Name, config.Nodes()), fanOut, func(_ int, node string) {
+	work.Each(m.mayRun(), fanOut, func(_ int, node string) {
 		_, _ = callEndCalls.CallAround(ending, m.Peers, node, config.Nodes(), c) // or its calls end by their time limit
 	})
 	if err := tenants.AwaitWrites(ctx, m.groups, e); err != nil {
@@ -102,11 +101,6 @@ func (m *Monitor) suspend(ctx context.Context, db tenants.Ref, to membership.Sus
 	return nil
 }
 
-// mayRun returns the nodes that may be running a database's calls. A long read stays where it began when its
-// replica moves.
-func (m *Monitor) mayRun(name string, replicas []string) []string {
-	v := m.members.View()
-	nodes := slices.Concat(replicas, topology.Names(v.Cell(v.ShardFor(name).Cell)))
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
-}
+// mayRun returns the nodes that may be running a database's calls. That is all of them, since a long read stays where it
+// began when its replica moves, and the database or that node may have changed cells since.
+func (m *Monitor) mayRun() []string { return topology.Names(m.members.View().Members()) }

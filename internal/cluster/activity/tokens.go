@@ -21,7 +21,7 @@ func (m *Monitor) EndTokens(e tenants.End) {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), nodePatience)
 		defer cancel()
-		work.Each(m.mayRun(e.Name, e.Route.Nodes), fanOut, func(_ int, node string) {
+		work.Each(m.mayRun(), fanOut, func(_ int, node string) {
 			_, _ = callEndTokens.CallAround(ctx, m.Peers, node, e.Route.Nodes, e) // or its calls end by their time limit
 		})
 	}()

@@ -282,3 +282,26 @@ func TestUsageNamesTheDaysThatARescuedDirectoryMayLack(t *testing.T) {
 		}
 	})
 }
+
+func TestUsageIsInDoubtWhileAWriteOfUnknownOutcomeIsUncounted(t *testing.T) {
+	t.Parallel()
+	for _, judged := range []bool{false, true} {
+		simulate(t, 1, 3, func(w *world) {
+			d := w.metered()
+			leader, sender := w.running(w.byName[d.Nodes[0]]), w.running(w.byName[d.Nodes[1]])
+			lost := database.Reply{Status: database.Unknown, Bill: database.Bill{Due: true, RowsWritten: 10}}
+			leader.router.Book().Answered(database.Origin{Node: d.Nodes[1], Attempt: 7}, d.Group, &lost, 0)
+			if r, err := d.ledger.Of(w.t.Context(), d.name, usage.Range{}); err != nil || len(r.SilentNodes) != 1 {
+				t.Errorf("while a verdict may come it has %+v: %v", r.Doubts, err)
+			}
+			if judged {
+				sender.router.Book().Owe(d.Nodes[0], billing.Verdict{Attempt: 7, Stands: true})
+			}
+			time.Sleep(10 * time.Second)
+			r, err := d.ledger.Of(w.t.Context(), d.name, usage.Range{})
+			if err != nil || r.Incomplete == judged || (r.RowsWritten == 10) != judged || len(r.SilentNodes) > 0 {
+				t.Errorf("with a verdict: %v, it has %+v: %v", judged, r, err)
+			}
+		})
+	}
+}

@@ -60,6 +60,17 @@ func (l *Ledger) markToday() error {
 	return nil
 }
 
+// markLost has the next flush record that a day is incomplete, or else the next start.
+func (l *Ledger) markLost(day directory.Day) error {
+	l.gaps.mu.Lock()
+	defer l.gaps.mu.Unlock()
+	_, hasFile := l.gaps.marked[day]
+	if l.gaps.marked[day] = true; hasFile {
+		return nil
+	}
+	return l.createMark(day)
+}
+
 // createMark syncs, so that the file survives a power cut.
 func (l *Ledger) createMark(day directory.Day) error {
 	f, err := l.FS.Open(fileOf(day), disk.Create)
@@ -104,7 +115,8 @@ type Doubts struct {
 	// Incomplete says that there are IncompleteDays, or that the directory could not be asked for them. In a [Page] it may
 	// also say that the databases of the MissingCells are lacking, or that some were ranked without a size.
 	Incomplete bool `json:"incomplete,omitempty"`
-	// IncompleteDays are those on which a node has lost its last counts, or of which a rescue or a recovery may have lost any.
+	// IncompleteDays are those on which a node has lost its last counts or never learned whether a write has committed,
+	// or of which a rescue or a recovery may have lost any.
 	IncompleteDays []string `json:"incomplete_days,omitempty"`
 	// SilentNodes may have counted more, which a later report will have unless they crash.
 	SilentNodes []string `json:"silent_nodes,omitempty"`

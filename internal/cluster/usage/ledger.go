@@ -62,7 +62,7 @@ type Ledger struct {
 	directory *directory.Directory
 	take      func() map[uint64]database.Usage
 	router    Router
-	former    formerNames
+	former    *env.FormerNames
 	gaps      gaps
 	sizing    singleflight.Group
 
@@ -86,7 +86,7 @@ type tallyKey struct {
 func New(m *members.Members, router Router, take func() map[uint64]database.Usage) *Ledger {
 	l := &Ledger{
 		Env: m.Env, members: m, directory: m.Directory(), router: router, take: take, day: -1,
-		former:    formerNames{byGroup: map[uint64]formerName{}},
+		former:    m.WatchFormerNames(),
 		unwritten: map[tallyKey]directory.Tally{}, resized: map[uint64]directory.Score{},
 	}
 	for _, err := range []error{l.load(), l.loadBook()} {
@@ -102,7 +102,6 @@ func New(m *members.Members, router Router, take func() map[uint64]database.Usag
 	})
 	callSizes.Handle(l.Peers, l.sizesHere)
 	l.serveVerdicts()
-	l.Host.Subscribe(multiraft.Events{Gone: l.former.add})
 	return l
 }
 
@@ -130,14 +129,14 @@ func (l *Ledger) Run(ctx context.Context) {
 			}
 		}
 		cancel()
-		l.former.expire()
 		due = time.Now().Add(flushEvery)
 	}
 	l.collect()
+	l.giveUpOn(func(node string, _ time.Duration) bool { return node == l.Self.Name }) // no other node will judge those
 	_, err := l.save()
 	if err = cmp.Or(err, l.saveBook()); err != nil {
 		l.Log.Warn("the last minute's usage is lost", "error", err)
-	} else if !l.router.Book().Unsettled(l.Self.Name) { // no other node will judge those
+	} else {
 		l.unmark(math.MaxInt64)
 	}
 }
@@ -156,7 +155,7 @@ func (l *Ledger) collect() {
 		t, counted := l.today[group]
 		if !counted {
 			t = directory.Tally{Day: l.day, Group: group, ID: rand.Uint32()}
-			t.Name = cmp.Or(before[group].Name, l.former.of(group))
+			t.Name = cmp.Or(before[group].Name, l.former.Of(group))
 		}
 		if s != nil {
 			t.Name, t.Size = s.Config.Name, max(t.Size, s.Size)
@@ -206,7 +205,7 @@ func (l *Ledger) Flush(ctx context.Context, group uint64) error {
 		return err
 	}
 	l.watchMates()
-	uncounted := l.router.Uncounted()
+	uncounted := l.awaitsVerdicts(ctx) || l.router.Uncounted()
 	l.collect()
 	tallies, sizes := l.pending(group)
 	// In order of name, a batch changes few pages.
@@ -239,7 +238,7 @@ func (l *Ledger) pending(group uint64) (tallies []directory.Tally, sizes []direc
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, t := range l.unwritten {
-		if group == EveryGroup || t.Group == group || t.Name == s.Config.Name || l.former.of(t.Group) != "" {
+		if group == EveryGroup || t.Group == group || t.Name == s.Config.Name || l.former.Of(t.Group) != "" {
 			tallies = append(tallies, t)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -20,6 +21,10 @@ const (
 
 	// tellPatience is how long a silent node delays a report or a stop, if it is owed verdicts.
 	tellPatience = 500 * time.Millisecond
+
+	// A write of unknown outcome gets its verdict within verdictDue, by when its call has ended, or never. A silent node's
+	// is waited for until verdictOverdue.
+	verdictDue, verdictOverdue = 5 * time.Second, time.Hour
 )
 
 type verdicts struct {
@@ -54,6 +59,37 @@ func (l *Ledger) tell(ctx context.Context) {
 			l.router.Book().Told(node, owed[node])
 		}
 	})
+}
+
+// awaitsVerdicts reports whether rows may yet be counted by one. It gives up on those that would have come.
+func (l *Ledger) awaitsVerdicts(ctx context.Context) bool {
+	senders := map[string]bool{}
+	for attempt := range l.router.Book().Unjudged() {
+		senders[attempt.Node] = true
+	}
+	if len(senders) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*tellPatience)
+	defer cancel()
+	asked := time.Now()
+	silent := failingAt(ctx, l.Peers, slices.Collect(maps.Keys(senders)), callTell, rpc.None{})
+	l.giveUpOn(func(node string, age time.Duration) bool {
+		hasTold := senders[node] && !slices.Contains(silent, node)
+		return hasTold && age-time.Since(asked) > verdictDue || age > verdictOverdue
+	})
+	return len(l.router.Book().Unjudged()) > 0
+}
+
+// giveUpOn calls the days incomplete on which some writes were answered that have no verdict, since those may have committed.
+func (l *Ledger) giveUpOn(hopeless func(sender string, age time.Duration) bool) {
+	book := l.router.Book()
+	for attempt, answered := range book.Unjudged() {
+		age := time.Since(answered)
+		if hopeless(attempt.Node, age) && l.markLost(directory.DayOf(l.Wall().Add(-age))) == nil {
+			book.GiveUp(attempt)
+		}
+	}
 }
 
 // bookFile has the router's book from a stop until the next start.

@@ -39,6 +39,8 @@ type Book struct {
 	accounts    map[string]*account       // by the node that sent the attempts
 	owed        map[string][]Verdict      // by the node that is to hear them
 	corrections map[uint64]database.Usage // by group
+	// unjudged has the writes of unknown outcome whose rows are counted only if a verdict comes, and when each was answered.
+	unjudged map[database.Origin]time.Time
 }
 
 type account struct {
@@ -93,11 +95,36 @@ func (b *Book) Answered(from database.Origin, group uint64, reply *database.Repl
 	entry := bill{from.Attempt, group, reply.Bill.RowsWritten, reply.Bill.RowsReturned, reply.Status == database.OK}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	a := b.account(from.Node)
-	if !b.correct(a, entry) {
-		p := a.page(now)
-		p.bills = append(p.bills, entry)
+	if !b.correct(b.account(from.Node), entry) {
+		b.keep(from.Node, entry, now)
 	}
+}
+
+func (b *Book) keep(node string, entry bill, now time.Duration) {
+	p := b.account(node).page(now)
+	p.bills = append(p.bills, entry)
+	if entry.counted || entry.rowsWritten == 0 {
+		return
+	}
+	if b.unjudged == nil {
+		b.unjudged = map[database.Origin]time.Time{}
+	}
+	b.unjudged[database.Origin{Node: node, Attempt: entry.attempt}] = time.Now()
+}
+
+// Unjudged returns the writes that may have committed uncounted, and when each was answered. No verdict comes on one
+// whose client was told that the outcome is unknown.
+func (b *Book) Unjudged() map[database.Origin]time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return maps.Clone(b.unjudged)
+}
+
+// GiveUp takes one out of those.
+func (b *Book) GiveUp(attempt database.Origin) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.unjudged, attempt)
 }
 
 // PassedOn notes that an attempt has gone on to another node, under a number of this one's.
@@ -178,7 +205,13 @@ func (b *Book) Hear(from string, verdicts []Verdict) {
 	}
 	for i := range a.pages {
 		p := &a.pages[i]
-		p.bills = slices.DeleteFunc(p.bills, func(entry bill) bool { return b.correct(a, entry) })
+		p.bills = slices.DeleteFunc(p.bills, func(entry bill) bool {
+			judged := b.correct(a, entry)
+			if judged {
+				delete(b.unjudged, database.Origin{Node: from, Attempt: entry.attempt})
+			}
+			return judged
+		})
 		for _, v := range verdicts {
 			if as, ok := p.passedOn[v.Attempt]; ok {
 				delete(p.passedOn, v.Attempt)

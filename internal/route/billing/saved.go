@@ -3,7 +3,6 @@ package billing
 import (
 	"bytes"
 	"encoding/gob"
-	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/database"
 )
@@ -61,19 +60,9 @@ func (b *Book) Load(encoded []byte) error {
 		}
 	}
 	for node, bills := range saved.Bills {
-		p := b.account(node).page(0)
 		for _, e := range bills {
-			p.bills = append(p.bills, bill{e.Attempt, e.Group, e.RowsWritten, e.RowsReturned, e.Counted})
+			b.keep(node, bill{e.Attempt, e.Group, e.RowsWritten, e.RowsReturned, e.Counted}, 0)
 		}
 	}
 	return nil
-}
-
-// Unsettled reports whether a write that a node has sent had an unknown outcome, and no verdict since.
-func (b *Book) Unsettled(node string) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.account(node).pages[:], func(p page) bool {
-		return slices.ContainsFunc(p.bills, func(entry bill) bool { return !entry.counted && entry.rowsWritten > 0 })
-	})
 }
