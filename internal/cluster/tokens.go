@@ -19,10 +19,11 @@ import (
 // The tokens that were revoked one by one are a list in the topology, so every node has it on its
 // disk and can judge an admin token while the root is lost. A node learns of a new entry in three ways:
 //
-//  1. The node that has committed it tells all others, and succeeds only if most of every cell have recorded it.
+//  1. The node that has committed it tells all others, and succeeds only if most of every cell have recorded it:
+//     of each that there is, and of each that the silent nodes may still believe in.
 //  2. One that missed that reads the root when it starts or has lost a peer, and hears of newer versions
 //     with its cell's reports. Until then a database's leader refuses the token's SQL in its place.
-//  3. Before an administrative request it asks its cell, unless it has lately. Half of the cell include one
+//  3. Before an administrative request it asks its cell, unless it has lately and the request only looks. Half of the cell include one
 //     that has recorded the entry. With fewer, and without the root, it cannot tell what has been revoked.
 //     That one may have lost the entry with its disk, so all of them must be [members.Members.Informed].
 //     Outside the root's cell the whole cell will do too, since most of its disks would have to have lost it.
@@ -37,9 +38,6 @@ const (
 	spreadPatience = 3 * time.Second
 	// pullPatience bounds what a silent node adds to an administrative request.
 	pullPatience = time.Second
-	// maxUnaware is how many nodes of a cell may miss a revocation. The fewer, the more disks must
-	// forget it before half of the cell lack it.
-	maxUnaware = 2
 	// knowledgeLife, and the time that it takes to notice a cut, are within the 10 s that a revocation may take.
 	knowledgeLife = 7 * time.Second
 	renewEvery    = 2 * time.Second
@@ -61,41 +59,34 @@ func (c *Cluster) RevokeToken(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
-	defer cancel()
 	return c.spreadRevocation(ctx, id)
 }
 
 func (c *Cluster) spreadRevocation(ctx context.Context, id string) error {
 	v := c.members.View()
-	var mu sync.Mutex
-	size, unaware := map[int]int{}, map[int][]string{}
-	work.Each(v.Members(), 256, func(_ int, n topology.Node) {
-		recorded := !c.env.Down(n.Name)
-		if recorded {
-			if err := c.members.Entrust(ctx, n.Name); err != nil {
-				c.env.Log.Warn("a node has not recorded a revocation", "peer", n.Name, "error", err)
-				recorded = false
-			}
+	members := topology.Names(v.Members())
+	spreading, cancel := context.WithTimeout(ctx, spreadPatience)
+	defer cancel()
+	silent := work.Failing(members, 256, func(_ int, node string) error {
+		if c.env.Down(node) {
+			return ErrNotApplied
 		}
-		if n.Lost {
-			return
+		err := c.members.Entrust(spreading, node)
+		if err != nil {
+			c.env.Log.Warn("a node has not recorded a revocation", "peer", node, "error", err)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		if size[n.Cell]++; !recorded {
-			unaware[n.Cell] = append(unaware[n.Cell], n.Name)
-		}
+		return err
 	})
-	var lacking []string
-	for cell, nodes := range unaware {
-		if !auth.Issued(id) || len(nodes) > maxUnaware || 2*len(nodes) >= size[cell] {
-			lacking = append(lacking, nodes...)
-		}
+	lacking := slices.DeleteFunc(slices.Clone(silent), func(node string) bool { return v.Node(node).Lost })
+	if auth.Issued(id) && len(lacking) > 0 {
+		asking, cancel := context.WithTimeout(ctx, pullPatience)
+		defer cancel()
+		aware := slices.DeleteFunc(members, func(node string) bool { return slices.Contains(silent, node) })
+		lacking = v.MayReassure(lacking, c.members.LastVersions(asking, lacking, aware))
 	}
-	if slices.Sort(lacking); lacking != nil {
+	if slices.Sort(lacking); len(lacking) > 0 {
 		return fmt.Errorf("%w: the revocation is committed, but has not reached %s, where the token may "+
-			"still work until they are back in touch", ErrUnknown, strings.Join(lacking, ", "))
+			"still work until they are back in touch, or removed", ErrUnknown, strings.Join(lacking, ", "))
 	}
 	return nil
 }

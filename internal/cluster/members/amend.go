@@ -45,7 +45,7 @@ func (m *Members) ReadRoot(ctx context.Context) (version uint64, err error) {
 	return version, nil
 }
 
-// An amendment edits the topology. It may run more than once, and must not edit if it fails.
+// An amendment edits the topology. It may run more than once. If it fails, what it has edited is dropped.
 type amendment struct {
 	edit func(*topology.Topology) error
 	err  error
@@ -88,7 +88,10 @@ func (m *Members) tryToAmend(ctx context.Context, batch []*amendment) error {
 	base := m.View()
 	t := base.Clone()
 	for _, a := range batch {
-		a.err = a.edit(t)
+		edited := t.Clone()
+		if a.err = a.edit(edited); a.err == nil {
+			t = edited
+		}
 	}
 	if m.mayFork(base) && t.Clone().Succeed(base.Topology) {
 		t.OutrunFork(rand.Uint64())

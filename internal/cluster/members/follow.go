@@ -20,6 +20,7 @@ import (
 
 // Offered notes the version that another node has.
 func (m *Members) Offered(node string, version uint64) {
+	m.heard.note(node, version)
 	if v := m.View(); v != nil && version > v.Version {
 		m.ahead.Store(&node)
 		m.wake.Ring()
@@ -262,6 +263,9 @@ func (m *Members) offerTo(ctx context.Context, node string, o offer) error {
 	defer cancel()
 	return systemsql.Retry(joining, func() error {
 		_, err := callFollow.Call(ctx, m.Peers, node, o)
+		if err == nil {
+			m.heard.note(node, o.Version)
+		}
 		if errors.Is(err, rpc.ErrBroken) && !m.Down(node) {
 			return fmt.Errorf("%w: %w", outcome.ErrNotApplied, err) // it may be repeated
 		}

@@ -28,7 +28,8 @@ func (m *Members) hearGossip(_ context.Context, o offer) (uint64, error) {
 	return m.View().Version, nil
 }
 
-// gossip tells each new version to a node of another cell, and to this one's unless that is where it came from.
+// gossip tells each new version to a node of another cell, and to this one's unless that is where it came from. A
+// change of the cell's nodes is told even so, which shows the others that this node has it: see [Members.LastVersions].
 func (m *Members) gossip(ctx context.Context) {
 	var told uint64
 	for m.news.Wait(ctx, gossipEvery+rand.N(gossipEvery/2)) {
@@ -37,7 +38,8 @@ func (m *Members) gossip(ctx context.Context) {
 			continue
 		}
 		nodes := v.stranger()
-		if v.Version > max(told, m.fromMate.Load()) {
+		regrouped := slices.ContainsFunc(v.Cell(v.Self.Cell), func(n topology.Node) bool { return n.Changed > told })
+		if regrouped || v.Version > max(told, m.fromMate.Load()) {
 			nodes = append(nodes, slices.DeleteFunc(slices.Clone(v.Mates), m.Down)...)
 		}
 		told = v.Version

@@ -10,6 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/format"
 )
 
@@ -92,13 +93,16 @@ func (m *Members) admit(ctx context.Context, q joining) (json.RawMessage, error)
 	if member && m.listed(v.Topology, n) {
 		return v.encoded(), nil
 	}
+	silent := m.silentInSplit(ctx, v, n)
 	err := m.Amend(ctx, func(t *topology.Topology) error {
 		old := t.Node(n.Name)
 		if !q.Reads.Has(t.ClusterVersion) || old == nil && q.Moved || old != nil && old.State == topology.Removed &&
 			(q.Succeeds == nil || *q.Succeeds != old.Joined) {
 			return nil // the answer tells it so
 		}
-		down := slices.DeleteFunc(topology.Names(t.Active()), func(node string) bool { return !m.Down(node) })
+		down := slices.DeleteFunc(topology.Names(t.Active()), func(node string) bool {
+			return !m.Down(node) && !slices.Contains(silent, node)
+		})
 		if err := t.Join(n, down...); err != nil {
 			return fmt.Errorf("%w: %w", outcome.ErrRefused, err)
 		}
@@ -109,4 +113,24 @@ func (m *Members) admit(ctx context.Context, q joining) (json.RawMessage, error)
 		m.Log.Info("a node joined", "peer", n.Name, "cell", m.View().Node(n.Name).Cell)
 	}
 	return m.View().encoded(), err
+}
+
+// silentInSplit returns the nodes that do not answer, of another cell that a newcomer would split. A node watches only its own.
+func (m *Members) silentInSplit(ctx context.Context, v *View, newcomer topology.Node) []string {
+	trial := v.Clone()
+	if trial.Join(newcomer) != nil || len(trial.Cells()) <= len(v.Cells()) {
+		return nil
+	}
+	var asked []string
+	for _, n := range trial.Cell(slices.Max(trial.Cells())) {
+		if was := v.Node(n.Name); n.Name != newcomer.Name && was.Cell != v.Self.Cell {
+			asked = topology.Names(v.Cell(was.Cell))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, gossipPatience)
+	defer cancel()
+	return work.Failing(asked, len(asked)+1, func(_ int, node string) error {
+		_, err := callGossip.Call(ctx, m.Peers, node, offer{Node: m.Self.Name, Version: v.Version})
+		return err
+	})
 }

@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/activity"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// revokeBehindACut fails the test if a revocation succeeds while some of the nodes behind a cut go on taking its token.
+func (w *world) revokeBehindACut(at *machine, behind []*machine) error {
+	err := w.running(at).node.RevokeToken(w.t.Context(), leaked)
+	time.Sleep(15 * time.Second)
+	if takes := slices.ContainsFunc(behind, func(m *machine) bool { return w.running(m).takesLeaked() }); takes && !errors.Is(err, cluster.ErrUnknown) {
+		w.t.Errorf("the token still works behind the cut, and its revocation says %v", err)
+	}
+	return err
+}
+
+func TestNoRevocationSucceedsWhileHalfOfAFormerCellMissesIt(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 12, func(w *world) {
+		w.secure()
+		v := w.topology()
+		near, far := w.cell(v.Root.Cell), w.cell(3-v.Root.Cell)
+		at, behind := w.running(near[0]), far[:3]
+		w.cut(1, behind...)
+		time.Sleep(5 * time.Second)
+		must(t, at.node.Fleet().Members.Amend(at.ctx, func(t *topology.Topology) error {
+			t.Node(behind[0].name).Cell = t.Root.Cell // as when that cell borrows a node
+			return nil
+		}))
+		if w.revokeBehindACut(near[0], behind) == nil {
+			t.Error("it succeeds")
+		}
+	})
+}
+
+func TestNorWhileHalfOfAClusterThatHasGrownSinceMissesIt(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 4, func(w *world) {
+		w.secure()
+		root := w.topology().Root.Nodes
+		machines := slices.Clone(w.machines)
+		slices.SortFunc(machines, func(a, b *machine) int { return slices.Index(root, b.name) - slices.Index(root, a.name) })
+		w.cut(1, machines[2:]...)
+		time.Sleep(5 * time.Second)
+		w.seed = machines[0]
+		w.add(1)
+		if w.revokeBehindACut(machines[0], machines[2:]) == nil {
+			t.Error("it succeeds")
+		}
+	})
+}
+
+func TestARevocationSucceedsWithTwoNodesOfEachCellDown(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{5, 15} {
+		simulate(t, 1, 3, func(w *world) {
+			w.secure()
+			w.add(nodes - 3)
+			w.settle()
+			v := w.topology()
+			for _, cell := range v.Cells() {
+				spare := slices.DeleteFunc(w.cell(cell), func(m *machine) bool { return slices.Contains(v.Root.Nodes, m.name) })
+				w.kill(spare[:min(2, len(spare))]...)
+			}
+			w.revokeAt(w.byName[v.Root.Nodes[0]])
+		})
+	}
+}
+
+func TestAnEditThatFailsChangesNothing(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		w.settle()
+		p, refused := w.any(), errors.New("refused")
+		members := p.node.Fleet().Members
+		err := members.Amend(p.ctx, func(t *topology.Topology) error {
+			t.Nodes[0].Zone = "edited"
+			return refused
+		})
+		if _, unread := members.ReadRoot(p.ctx); err != refused || unread != nil || members.View().Nodes[0].Zone == "edited" {
+			t.Errorf("it has %+v after %v, %v", members.View().Nodes[0], err, unread)
+		}
+	})
+}
+
+func TestEveryNodeMayBeRunningADatabasesRead(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 10, func(w *world) {
+		name := w.fill(1)[0]
+		var told atomic.Int64
+		for _, m := range w.machines[1:] {
+			rpc.Method[tenants.End, rpc.None]("end-tokens").Handle(w.running(m).node.Fleet().Members.Peers,
+				func(context.Context, tenants.End) (rpc.None, error) {
+					told.Add(1)
+					return rpc.None{}, nil
+				})
+		}
+		p := w.running(w.machines[0])
+		fleet := p.node.Fleet()
+		activity.New(fleet.Members, fleet.Groups, new(database.Manager), p.router).EndTokens(tenants.End{Name: name, Epoch: 1})
+		if time.Sleep(5 * time.Second); told.Load() != 9 {
+			t.Errorf("%d of the other nodes have heard of a revocation", told.Load())
+		}
+	})
+}
