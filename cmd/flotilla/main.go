@@ -188,13 +188,14 @@ func refuseEmpty(flags *pflag.FlagSet) (err error) {
 const notFromEnvironment = "not-from-environment"
 
 // bindEnvironment gives each flag that the command line left out the value of its FLOTILLA_*
-// variable, if that is not empty.
+// variable, if that is not empty. An empty pattern is passed on to be refused, since to have none means all databases.
 func bindEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(f *pflag.Flag) {
 		name := "FLOTILLA_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		value := os.Getenv(name)
-		if f.Changed || value == "" || f.Annotations[notFromEnvironment] != nil {
+		value, set := os.LookupEnv(name)
+		given := value != "" || set && f.Name == "match"
+		if f.Changed || !given || f.Annotations[notFromEnvironment] != nil {
 			return
 		}
 		if err := flags.Set(f.Name, value); err != nil {

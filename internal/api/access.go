@@ -5,34 +5,11 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/auth"
 )
-
-// scopesFor returns the scopes that may make a request. An admin token may make any.
-func scopesFor(pattern string) []auth.Scope {
-	switch pattern {
-	case "GET /metrics":
-		return []auth.Scope{auth.Metrics, auth.Observe}
-	case "PUT /v1/databases/{database}", "POST /v1/databases/{database}/tokens":
-		return []auth.Scope{auth.Provision}
-	case "GET /v1/databases/{name}", "GET /v1/databases/{name}/id", "GET /v1/deadline":
-		return []auth.Scope{auth.Observe, auth.Provision}
-	case "GET /v1/databases":
-		return []auth.Scope{auth.Observe, auth.SQL, auth.Feed}
-	case "GET /v1/feed", "GET /v1/databases/{database}/feed":
-		return []auth.Scope{auth.Observe, auth.Feed}
-	case exportRoute, changesRoute, changedRoute: // no other GET may show a tenant's rows
-		return []auth.Scope{auth.Feed}
-	}
-	if strings.HasPrefix(pattern, "GET /v1/") {
-		return []auth.Scope{auth.Observe}
-	}
-	return nil
-}
 
 // A node that is out of touch serves only the requests that show that it is, and those that end it. They need a
 // token that is not [auth.Issued], whose revocation must reach every node. A restored disk may have lost even that
@@ -53,10 +30,16 @@ const (
 		"FLOTILLA_SECRET_FILE"
 )
 
+// needsLatest reports whether a request may not rely on what the node has learned some seconds ago. Creations come by the
+// thousand, and take nothing away.
+func needsLatest(r *http.Request) bool {
+	return isAct(r) && r.Pattern != "PUT /v1/databases/{database}"
+}
+
 func tokenOf(r *http.Request) string { return admission.Bearer(r.Header.Get("Authorization")) }
 
 func (s *Server) authorizeAdmin(r *http.Request) (admission.Holder, *admission.Problem) {
-	who, aware, p := s.controller.AuthorizeAdmin(tokenOf(r), scopesFor(r.Pattern))
+	who, aware, p := s.controller.AuthorizeAdmin(tokenOf(r), routeScopes[r.Pattern], needsLatest(r))
 	switch {
 	case p != nil || !s.controller.Secure():
 		return who, p
@@ -107,7 +90,7 @@ func callerOf(r *http.Request) *caller { return r.Context().Value(callerKey{}).(
 
 // judge returns why the request may not go on, if there is a reason. It asks other nodes once a second at most.
 func (c *caller) judge(r *http.Request) (p *admission.Problem) {
-	if time.Since(c.authorized) < time.Second {
+	if !auth.HasPassed(c.authorized.Add(time.Second)) {
 		return c.server.controller.Verify(tokenOf(r))
 	}
 	if _, p = c.server.authorizeAdmin(r); p == nil {

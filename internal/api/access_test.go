@@ -34,13 +34,18 @@ type heldRequest struct {
 
 var wildcard = regexp.MustCompile(`\{\w+\}`)
 
-func (f *fixture) hold(route, token string) heldRequest {
+func (f *fixture) openRequest() heldRequest {
 	conn, err := net.Dial("tcp", f.addr)
 	check(f.T, err)
 	f.Cleanup(func() { conn.Close() })
-	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n",
-		wildcard.ReplaceAllString(route, "acme"), token)
 	return heldRequest{conn, bufio.NewReader(conn)}
+}
+
+func (f *fixture) hold(route, token string) heldRequest {
+	h := f.openRequest()
+	fmt.Fprintf(h, "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n",
+		wildcard.ReplaceAllString(route, "acme"), token)
+	return h
 }
 
 // status is zero if the handler has panicked, as most do once they get to the fake cluster.

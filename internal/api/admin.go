@@ -222,7 +222,7 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 func (a admin) list(r *http.Request) (int, any, error) {
 	params := r.URL.Query()
 	limit, err := limitOf(params, defaultPage)
-	if err = cmp.Or(err, without(r, "a list by name", "from", "to"), onlyByName(r)); err != nil {
+	if err = cmp.Or(err, without(r, "a list by name", "from", "to")); err != nil {
 		return 0, nil, err
 	}
 	var page cluster.DatabasePage
@@ -243,14 +243,6 @@ func (a admin) list(r *http.Request) (int, any, error) {
 		page.Databases = []cluster.DatabaseEntry{}
 	}
 	return http.StatusOK, page, err
-}
-
-// onlyByName keeps a service's token from the lists that tell of the cluster, or of usage.
-func onlyByName(r *http.Request) error {
-	if scope := callerOf(r).who.Scope; scope.IsService() {
-		return without(r, "the scope "+string(scope), "state", "node", "sort")
-	}
-	return nil
 }
 
 type lister = func(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)

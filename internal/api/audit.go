@@ -18,7 +18,7 @@ import (
 // isAct tells a request that changes something, or takes tenants' data out, from one that only looks. Reads of the
 // change feed count as looks, but see [feedReaders].
 func isAct(r *http.Request) bool {
-	return !strings.HasPrefix(r.Pattern, "GET ") || len(scopesFor(r.Pattern)) == 0 || r.Pattern == exportRoute
+	return !strings.HasPrefix(r.Pattern, "GET ") || len(routeScopes[r.Pattern]) == 0 || r.Pattern == exportRoute
 }
 
 // feedReaders are those whose read of a change feed is in the audit log. A consumer makes thousands a second, so a node logs
@@ -39,6 +39,8 @@ const (
 	maxFeedReaders  = 1 << 17 // beyond which they are forgotten sooner
 )
 
+func readsFeed(r *http.Request) bool { return r.Pattern == changesRoute || r.Pattern == changedRoute }
+
 func feedReaderOf(r *http.Request) feedReader {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	return feedReader{callerOf(r).who.Token, host, databaseOf(r)}
@@ -46,7 +48,7 @@ func feedReaderOf(r *http.Request) feedReader {
 
 // lack reports whether a request is a read that is yet to be logged.
 func (f *feedReaders) lack(r *http.Request, now time.Time) bool {
-	if r.Pattern != changesRoute {
+	if !readsFeed(r) {
 		return false
 	}
 	f.mu.Lock()
@@ -60,7 +62,7 @@ func (f *feedReaders) lack(r *http.Request, now time.Time) bool {
 
 // add follows the line of a request that they may have lacked.
 func (f *feedReaders) add(r *http.Request) {
-	if r.Pattern == changesRoute {
+	if readsFeed(r) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.logged[feedReaderOf(r)] = struct{}{}

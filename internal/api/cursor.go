@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -35,9 +36,12 @@ func (s *Server) serveSpool() {
 }
 
 func (s *Server) fetchSpooled(ctx context.Context, rows hrana.Spooled) (file io.ReadCloser, err error) {
-	if rows.Node == s.o.Node {
+	switch {
+	case rows.Node == s.o.Node:
 		file, _, err = s.o.Spool.Open(rows.ID)
-	} else {
+	case s.o.Cluster.HTTPAddress(rows.Node) == "": // a response may come from a file, and so name any address
+		err = errors.New("the rows are at no node of this cluster")
+	default:
 		file, _, err = callSpooled.CallAround(ctx, s.o.Peers, rows.Node, s.o.Spool.Mates(), rows.ID)
 	}
 	return file, err

@@ -198,6 +198,10 @@ func (o options) withQuery(next http.HandlerFunc) http.HandlerFunc {
 		}
 		checked, u := *r, *r.URL
 		u.RawQuery, checked.URL = query, &u
+		if p := checkScope(&checked); p != nil {
+			fail(w, r, p)
+			return
+		}
 		next(w, &checked)
 	}
 }

@@ -22,9 +22,6 @@ import (
 // limited. body is sent as JSON, and err should wrap one of package cluster's errors.
 type Endpoint = func(r *http.Request) (status int, body any, err error)
 
-// maxAdminBody bounds the JSON of an administrative request. The largest are migrations.
-const maxAdminBody = 8 << 20
-
 const exportRoute = "GET /v1/databases/{database}/export"
 
 func (s *Server) routes() *http.ServeMux {
@@ -146,15 +143,10 @@ func serveJSON(o options, endpoint Endpoint) http.HandlerFunc {
 func withBody(o options, next http.HandlerFunc) http.HandlerFunc {
 	serve := inForce(next)
 	return func(w http.ResponseWriter, r *http.Request) {
-		var body []byte
-		var err error
-		if r.ContentLength > maxAdminBody {
-			err = &http.MaxBytesError{Limit: maxAdminBody}
-		} else if isAct(r) || r.ContentLength != 0 {
-			body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBody))
-		}
-		if err != nil {
-			fail(w, r, problemOf(fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err)))
+		body, hold, p := readBody(w, r, bodyLimit(r, o))
+		defer hold.Release()
+		if p != nil {
+			fail(w, r, p)
 			return
 		}
 		auditBody(r, body)
@@ -166,6 +158,28 @@ func withBody(o options, next http.HandlerFunc) http.HandlerFunc {
 		whole.Body = io.NopCloser(bytes.NewReader(body))
 		serve(w, &whole)
 	}
+}
+
+// readBody returns a hold on the node's memory for a body that may be large.
+func readBody(w http.ResponseWriter, r *http.Request, limit int64) (body []byte, hold admission.Hold, p *admission.Problem) {
+	size := r.ContentLength
+	switch {
+	case size > limit:
+		return nil, hold, problemOf(&http.MaxBytesError{Limit: limit})
+	case size == 0:
+		return nil, hold, nil
+	case size < 0:
+		size = limit
+	}
+	if hold, p = callerOf(r).server.controller.Reserve(admission.Grant{}, size); p != nil {
+		return nil, hold, p
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	if err != nil {
+		return nil, hold, problemOf(fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err))
+	}
+	hold.Shrink(int64(len(body)))
+	return body, hold, nil
 }
 
 // finish sends what an Endpoint returned.

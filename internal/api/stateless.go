@@ -20,7 +20,11 @@ func (s *Server) serveStateless(w http.ResponseWriter, r *http.Request, name str
 		return
 	}
 	grant, p := s.controller.Authorize(name, tokenOf(r))
-	if p == nil && !s.o.Cluster.Allows(format.Fourth) { // an earlier leader would not know that the stream is new to its application
+	switch {
+	case p != nil:
+	case !s.controller.HasCluster():
+		p = admission.NotApplied.Because(admission.NoCluster)
+	case !s.o.Cluster.Allows(format.Fourth): // an earlier leader would not know that the stream is new to its application
 		p = admission.Refused.Because("this path needs `flotilla cluster upgrade` first; until then use v2/pipeline")
 	}
 	if p != nil {
@@ -55,11 +59,15 @@ func (s *Server) serveStateless(w http.ResponseWriter, r *http.Request, name str
 		return
 	}
 	answer, err := call.Answer(response.Whole())
-	if err != nil {
+	switch e, _ := errors.AsType[*hrana.Error](err); {
+	case err == nil:
+		respond(w, http.StatusOK, answer)
+	case e != nil && e.NotUndone: // any 4xx would say that nothing was changed
+		body := admission.Reason{Code: e.Code}.Because("%v", e).JSON()
+		respond(w, http.StatusInternalServerError, append(body[:len(body)-1], `,"not_undone":true}`...))
+	default:
 		fail(w, r, problemOfCall(err))
-		return
 	}
-	respond(w, http.StatusOK, answer)
 }
 
 // readStateless returns a hold on the pipeline, which can be far larger than the request.
@@ -83,7 +91,9 @@ func (s *Server) readStateless(w http.ResponseWriter, r *http.Request, grant adm
 		}
 	}
 	call, err := endpoint.Read(body)
-	if err != nil {
+	if _, wellFormed := errors.AsType[*hrana.Error](err); wellFormed {
+		return call, hold, problemOfCall(err)
+	} else if err != nil {
 		return call, hold, admission.BadRequest.Because("the body is malformed: %.200v", err)
 	}
 	call.Pipeline = stock.Stateless.Sign(call.Pipeline)

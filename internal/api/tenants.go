@@ -53,7 +53,7 @@ func (o usageRoutes) list(r *http.Request) (int, any, error) {
 	if params.Get("state") != "" || ranked && node != "" {
 		err = fmt.Errorf("%w: give only one of sort, node and state", cluster.ErrInvalid)
 	}
-	if err = cmp.Or(err, without(r, "sort or node", "partial"), onlyByName(r)); err != nil {
+	if err = cmp.Or(err, without(r, "sort or node", "partial")); err != nil {
 		return 0, nil, err
 	}
 	if node != "" {

@@ -2,9 +2,11 @@ package api
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,7 +45,7 @@ func (s *Server) issueToken(r *http.Request) (int, any, error) {
 		return 0, nil, errInsecure
 	}
 	wish := databaseToken{TTL: lifetime(auth.DefaultTTL)}
-	err := decode(r, &wish)
+	err := decodeWish(r, &wish)
 	if err != nil {
 		return 0, nil, fmt.Errorf(`%w; send {"ttl": "24h", "read_only": false}`, err)
 	}
@@ -71,7 +73,7 @@ func (s *Server) createToken(r *http.Request) (int, any, error) {
 		return 0, nil, errInsecure
 	}
 	wish := scopedToken{TTL: lifetime(auth.DefaultTTL)}
-	if err := decode(r, &wish); err != nil {
+	if err := decodeWish(r, &wish); err != nil {
 		return 0, nil, err
 	}
 	claims, err := auth.Scoped(wish.Scope, wish.Subject)
@@ -93,6 +95,28 @@ func (s *Server) createToken(r *http.Request) (int, any, error) {
 	}
 	defer annotate(r, "scope", cmp.Or(claims.Scope, "admin"), "for", claims.Subject)
 	return s.sign(r, claims, wish.TTL)
+}
+
+// decodeWish is decode for a token. It refuses a limit that is null, as a variable that is not set would make it, since the
+// token would then have none.
+func decodeWish(r *http.Request, wish any) error {
+	var body json.RawMessage
+	if err := decode(r, &body); err != nil || body == nil {
+		return err
+	}
+	var limits struct {
+		Match    json.RawMessage `json:"match"`
+		ReadOnly json.RawMessage `json:"read_only"`
+		NoDDL    json.RawMessage `json:"no_ddl"`
+	}
+	if err := errors.Join(json.Unmarshal(body, &limits), json.Unmarshal(body, wish)); err != nil {
+		return fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err)
+	}
+	if slices.Contains([]string{string(limits.Match), string(limits.ReadOnly), string(limits.NoDDL)}, "null") {
+		return fmt.Errorf("%w request body: match, read_only and no_ddl cannot be null; leave out a limit that the token is not to have",
+			cluster.ErrInvalid)
+	}
+	return nil
 }
 
 func (s *Server) sign(r *http.Request, claims auth.Claims, ttl lifetime) (int, any, error) {

@@ -185,7 +185,14 @@ func (r *Revocations) FreshUntil(t time.Time) { r.freshUntil.Store(&t) }
 // Stale reports whether that time has passed.
 func (r *Revocations) Stale() bool {
 	until := r.freshUntil.Load()
-	return until != nil && time.Until(*until) <= 0
+	return until != nil && HasPassed(*until)
+}
+
+// HasPassed reports whether the end of a lease has, by the monotonic clock or by the wall's. The first stands still while
+// a machine is suspended, and the second can be set back.
+func HasPassed(end time.Time) bool {
+	now := time.Now()
+	return !now.Before(end) || now.UnixNano() >= end.UnixNano()
 }
 
 // SetCutOff says whether the node has tried in vain to renew its knowledge, and sees no way to.

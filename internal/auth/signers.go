@@ -63,7 +63,7 @@ func unionOfSigners(a, b []Signer) []Signer {
 func (r *Revocations) JudgeIssuer(token Identity, issuer string) error {
 	set := r.revoked.Load()
 	switch {
-	case set == nil: // a node that has no cluster yet cannot tell, and has nothing to serve
+	case set == nil: // a node that has no cluster yet cannot tell, and lets in no SQL
 		return nil
 	case issuer == "" || IsSigner(issuer):
 		return set.judgeSigned(token, issuer)

@@ -17,6 +17,7 @@ func TestTheAPIsWithoutStreams(t *testing.T) {
 	check(t, c.Nodes[0].Create("acme", nil))
 	token, costs := c.IssueToken("acme"), regexp.MustCompile(`,"rows_read":[^}]*`)
 	const insert, bad = `"INSERT INTO t VALUES (1)"`, `"INSERT INTO t VALUES (NULL)"`
+	const off, on = `"PRAGMA foreign_keys = OFF"`, `"PRAGMA foreign_keys = ON"`
 	list := func(queries ...string) string { return `{"statements":[` + strings.Join(queries, ",") + "]}" }
 	for _, r := range []struct{ path, key, body, want string }{
 		{"", "", list(`"CREATE TABLE t (v NOT NULL)"`), `200 [{"results":{"columns":[],"rows":[]}}]`},
@@ -31,6 +32,11 @@ func TestTheAPIsWithoutStreams(t *testing.T) {
 		{"/", "", list(`"BEGIN"`, insert), `400 {"code":"SQLITE_MISUSE"`},
 		{"/", "", list(`"BEGIN"`), `400 {"code":"SQLITE_MISUSE"`},
 		{"/", "", list(`"COMMIT"`), `400 {"code":"SQLITE_ERROR"`},
+		{"/", "", list(insert, bad, `"COMMIT"`), `400 {"code":"SQLITE_ERROR"`},
+		{"/", "", list(insert, `"ROLLBACK"`), `400 {"code":"SQLITE_ERROR"`},
+		{"/", "", list(insert, `"BEGIN"`, insert), `400 {"code":"SQLITE_MISUSE"`},
+		{"/", "", list(insert, off, insert), `400 {"code":"SQLITE_MISUSE"`},
+		{"/", "", list(off, insert, bad, on), `400 {"code":"SQLITE_CONSTRAINT"`},
 		{"/v1/execute", "", `{"stmt":{"sql":"ROLLBACK"}}`, `400 {"code":"SQLITE_ERROR"`},
 		{"/", "", list(insert, `{"q":"SELECT ?","params":[9223372036854775808]}`), "statement 2"},
 		{"/", "", list(insert, `{"q":"SELECT ?","params":["\ud83d"]}`), "surrogate"},
@@ -47,6 +53,14 @@ func TestTheAPIsWithoutStreams(t *testing.T) {
 		{"/", "", list(`{"q":"INSERT INTO t SELECT 2 WHERE ?1 IN (?` + strings.Repeat(",?", 20000) + `)","params":[1` + strings.Repeat(",1", 20001) + "]}"), "200 ["},
 		{"/v1/batch", "", `{"batch":{"steps":[{"stmt":{"sql":` + bad + `}},{"stmt":{"sql":` + insert + `}}]}}`, `200 {"result":{"step_results":[null,{`},
 		{"/v1/execute", "", `{"stmt":{"sql":"SELECT group_concat(v) FROM t"}}`, `"rows":[[{"type":"text","value":"1,2,1"}]]`},
+
+		{"/", "", list(`"CREATE TABLE p (id PRIMARY KEY)"`, `"CREATE TABLE c (p REFERENCES p ON DELETE CASCADE)"`,
+			`"INSERT INTO p VALUES (7)"`, `"INSERT INTO c VALUES (7)"`), "200 ["},
+		{"/", "", list(off, `"DELETE FROM p WHERE id = 7"`, `"INSERT INTO p VALUES (7)"`, `"SELECT p FROM c"`, on),
+			`"rows":[[7]]}},{"results":{"columns":[],"rows":[]}}]`},
+		// These have committed a part, and so get no 4xx.
+		{"/", "", list(`"BEGIN"`, insert, `"COMMIT"`, bad), `500 {"code":"SQLITE_CONSTRAINT"`},
+		{"/v1/execute", "", `{"stmt":{"sql":"INSERT OR FAIL INTO t VALUES (5), (NULL)"}}`, `"not_undone":true`},
 	} {
 		request, err := http.NewRequest(http.MethodPost, c.Nodes[0].URL+"/db/acme"+r.path, strings.NewReader(r.body))
 		check(t, err)

@@ -98,7 +98,8 @@ func (g *Controller) admitService(claims auth.Claims, name string) *Problem {
 
 // AuthorizeAdmin checks a token for a request that is open to admin tokens and to some scopes. It names
 // the holder of any good token but a database's, whose epoch it cannot check. The node may have missed its revocation.
-func (g *Controller) AuthorizeAdmin(token string, scopes []auth.Scope) (Holder, auth.Awareness, *Problem) {
+// For an act it asks other nodes each time, since all of a machine's clocks may have stood still.
+func (g *Controller) AuthorizeAdmin(token string, scopes []auth.Scope, act bool) (Holder, auth.Awareness, *Problem) {
 	claims, p := g.verify(token)
 	switch {
 	case p != nil || !g.Secure():
@@ -114,7 +115,7 @@ func (g *Controller) AuthorizeAdmin(token string, scopes []auth.Scope) (Holder, 
 		}
 		return holderOf(claims), auth.Current, Forbidden.Because("%s", needs)
 	}
-	aware := g.learnRevocations()
+	aware := g.learnRevocations(act)
 	claims, p = g.verify(token)
 	return holderOf(claims), aware, p
 }
@@ -136,11 +137,11 @@ type learning struct {
 
 // learnRevocations makes up for a restart, a pause or a partition. No leader checks an administrative
 // request again, as it does SQL.
-func (g *Controller) learnRevocations() auth.Awareness {
+func (g *Controller) learnRevocations(afresh bool) auth.Awareness {
 	l, arrived := &g.learning, time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.began.Before(arrived) && (l.aware != auth.Current || arrived.Sub(l.began) > learningLife) {
+	if l.began.Before(arrived) && (afresh || l.aware != auth.Current || auth.HasPassed(l.began.Add(learningLife))) {
 		l.began = time.Now()
 		l.aware = g.cluster.LearnRevocations(context.Background())
 	}

@@ -161,6 +161,10 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 		})
 		return
 	}
+	if !g.HasCluster() {
+		done(database.Reply{Status: database.NotApplied, Message: NoCluster})
+		return
+	}
 	call := g.call(x)
 	if g.Secure() {
 		// The body may have been slow to come, or the request have waited on its socket.
@@ -175,6 +179,13 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 	}
 	g.router.Submit(x.Grant.Database, call, done)
 }
+
+// NoCluster is the reason to refuse a call unless the node [Controller.HasCluster].
+const NoCluster = "this node has not joined its cluster yet; use another, or retry shortly"
+
+// HasCluster reports whether the node knows its cluster, and so which tokens are that one's and what its leaders can be
+// told. A call that was let in sooner would run once the node has joined, unjudged.
+func (g *Controller) HasCluster() bool { return g.cluster.Allows(format.First) }
 
 func (g *Controller) call(x *Exchange) database.Call {
 	c := database.Call{

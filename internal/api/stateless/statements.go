@@ -11,11 +11,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
-	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // This file has the oldest API, whose values are plain JSON.
@@ -46,25 +46,24 @@ func statements(body []byte) (Call, error) {
 	if queries == nil || slices.ContainsFunc(queries, func(q query) bool { return q.Q == nil }) {
 		return Call{}, errors.New(`send {"statements": ["SQL", {"q": "SQL", "params": [1]}]}`)
 	}
-	controls := func(q query) bool { v := sqlite.VerbOf([]byte(*q.Q)); return v.IsBegin() || v.IsEnd() }
-	first, count := 0, len(queries)
-	if count != 1 && !slices.ContainsFunc(queries, controls) {
-		first, queries = 1, slices.Concat([]query{{Q: new("BEGIN")}}, queries, []query{{Q: new("COMMIT")}})
+	count := len(queries)
+	queries, added, err := inTransaction(queries)
+	if err != nil {
+		return Call{}, err
 	}
 	batch := []byte(`{"steps":[{`)
 	for i, q := range queries {
 		if i > 0 {
 			batch = fmt.Appendf(batch, `},{"condition":{"type":"ok","step":%d},`, i-1)
 		}
-		var err error
 		if batch, err = q.append(batch); err != nil {
-			return Call{}, fmt.Errorf("statement %d: %w", i+1-first, err)
+			return Call{}, fmt.Errorf("statement %d: %w", i+1-sort.SearchInts(added, i), err)
 		}
 	}
 	if len(queries) > 1 {
 		batch = append(batch, `},{"condition":{"type":"not","cond":{"type":"is_autocommit"}},"stmt":{"sql":"ROLLBACK"}`...)
 	}
-	answer := func(response []byte) ([]byte, error) { return answerStatements(response, first, count) }
+	answer := func(response []byte) ([]byte, error) { return answerStatements(response, added, count) }
 	return Call{pipeline("batch", "batch", append(batch, "}]}"...)), answer}, nil
 }
 
@@ -128,7 +127,9 @@ func valueOf(param any) (v hrana.Value, err error) {
 	return v, errors.New(`a parameter must be null, a boolean, a number, a string or {"base64": TEXT}`)
 }
 
-var errLeftOpen = &hrana.Error{Code: "SQLITE_MISUSE", Message: "the statements left a transaction open, which was rolled back; end it with COMMIT"}
+// errLeftOpen is for the lists whose text does not show it, since they have savepoints outside a transaction.
+var errLeftOpen = &hrana.Error{Code: "SQLITE_MISUSE", NotUndone: true,
+	Message: "the statements left a transaction open, which was rolled back, though any before it have committed; end it with COMMIT"}
 
 type batchResult struct {
 	Errors  []*hrana.Error `json:"step_errors"`
@@ -141,8 +142,8 @@ type batchResult struct {
 	} `json:"step_results"`
 }
 
-// answerStatements has the results of count steps from the first.
-func answerStatements(response []byte, first, count int) ([]byte, error) {
+// answerStatements has the results of count steps, but for those that were added.
+func answerStatements(response []byte, added []int, count int) ([]byte, error) {
 	batch, err := resultOf[batchResult](response)
 	if err != nil {
 		return nil, err
@@ -152,8 +153,11 @@ func answerStatements(response []byte, first, count int) ([]byte, error) {
 	if last := len(batch.Results) - 1; last > 0 && batch.Results[last] != nil {
 		return nil, errLeftOpen
 	}
+	for _, step := range slices.Backward(added) {
+		batch.Results = slices.Delete(batch.Results, step, step+1)
+	}
 	b := []byte("[")
-	for i, result := range batch.Results[first:][:count] {
+	for i, result := range batch.Results[:count] {
 		b = append(comma(b, i), `{"results":{"columns":[`...)
 		for k, col := range result.Cols {
 			b = hrana.AppendString(comma(b, k), col.Name)

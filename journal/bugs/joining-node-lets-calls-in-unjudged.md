@@ -1,0 +1,17 @@
+# A node that was joining took another cluster's token, and dropped the actor
+
+Status: fixed
+
+Also: emptied-node-takes-another-clusters-token, emptied-node-commits-without-an-actor.
+
+**Found by** the tester who records clients' requests.
+
+**How it showed.** While a node started on an empty disk, writes with an admin token of another cluster with the same secret committed. Others' writes reached the feed with no actor, and `v1/execute` asked for `cluster upgrade`.
+
+**Cause.** A node without a cluster passed every issuer, since it had "nothing to serve", and took itself for one of an old version. But the call waited in the router, and ran once the node had joined.
+
+**Fix.** Such a node answers all SQL with `NOT_APPLIED`, in the one function that every call goes through.
+
+**Test.** `api.TestANodeWithoutAClusterLetsNoCallIn`.
+
+**Cost.** A call that would have waited out the join must be sent again. `/readyz` fails meanwhile, as it did.
