@@ -61,7 +61,7 @@ func (c *Call) endsAnotherStream(s *stream.State, p *hrana.Pipeline) bool {
 func (x *executor) stockCall() stock.Call {
 	return stock.Call{
 		Client: x.call.client(), Token: x.call.Token.Digest, Stream: &x.stream, Body: x.call.Body, Pipeline: &x.pipeline,
-		Closes: x.pipeline.Closes() || x.call.marked(lastMark),
+		Closes: x.pipeline.Closes() || x.call.marked(lastMark), HasKey: x.call.Key != "",
 	}
 }
 
@@ -70,11 +70,13 @@ func (x *executor) beginGuard() {
 	if x.mask = nil; x.call.endsAnotherStream(&x.stream, &x.pipeline) {
 		x.mask = stock.ErrOtherStream
 	}
-	x.conn.Refills().Trust(!x.call.isStock())
+	x.conn.Refills().Trust(x.call.System)
 	x.conn.Refills().SetGuesser(x)
 	switch {
-	case !x.call.isStock():
+	case x.call.System:
 		x.guard = stock.Guard{}
+	case x.call.OwnClient:
+		x.guard.BeginOwn(x.stockCall(), x.conn)
 	case x.txn != nil:
 		x.guard.Begin(x.stockCall(), x.conn, &x.txn.client)
 	default:

@@ -1,6 +1,8 @@
 package database
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,7 +18,7 @@ func TestTheStreamOfOurOwnClientIsOneConnection(t *testing.T) {
 	h := newFamily(t, "CASCADE")
 	h.ownClient().expect("ok ok", keysOff, closeStream)
 	h.ownClient().expect("ok ok", sequence(keysOff+"; UPDATE p SET name = 'b'"), closeStream)
-	h.ownClient().expect("0,0 ok", "SELECT last_insert_rowid(), changes()", closeStream)
+	h.ownClient().expect("0,0", "SELECT last_insert_rowid(), changes()")
 	h.ownClient().expect("SQLITE_ERROR", "COMMIT")
 
 	c := h.ownClient()
@@ -31,7 +33,35 @@ func TestWhatOtherClientsHaveSentIsNotHeldAgainstOurOwn(t *testing.T) {
 	t.Parallel()
 	h := newFamily(t, "CASCADE")
 	h.expect("SQLITE_MISUSE ok", keysOff, closeStream)
-	h.ownClient().expect("ok ok ok 0 ok", "BEGIN", keysOff, "DELETE FROM p", "SELECT count(*) FROM c", "COMMIT")
+	h.ownClient().expect("ok ok 0 ok", "BEGIN", "DELETE FROM p", "SELECT count(*) FROM c", "COMMIT")
+}
+
+func TestOurOwnClientSetsOffNoActionAfterAnIgnoredOff(t *testing.T) {
+	t.Parallel()
+	h := newFamily(t, "CASCADE")
+	c := h.ownClient()
+	c.expect("ok ok SQLITE_CONSTRAINT ok", "BEGIN", keysOff, "DELETE FROM p WHERE id > 0", "UPDATE p SET name = 'b'")
+	c.expect("SQLITE_CONSTRAINT 1", "DELETE FROM p", "SELECT count(*) FROM c")
+	c.expect("ok ok 0 ok", "PRAGMA foreign_keys = ON", "DELETE FROM p", "SELECT count(*) FROM c", "COMMIT")
+}
+
+func TestOurOwnClientReadsNoCounterThatItsStreamLacks(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	h.expect("ok ok", "CREATE TABLE lines (entry DEFAULT (last_insert_rowid()), v)", "CREATE VIEW last AS SELECT changes()")
+	const line, entry = "INSERT INTO lines (v) VALUES (1)", "INSERT INTO t SELECT max(a) + 1 FROM t"
+	for _, sql := range []string{line, "SELECT * FROM last", "SELECT total_changes()"} {
+		h.ownClient().expect("SQLITE_MISUSE ok", sql, closeStream)
+	}
+	h.ownClient().expect("0 ok 1 ok 2 ok", "SELECT total_changes()", entry, "SELECT * FROM last", line, "SELECT entry FROM lines", closeStream)
+
+	c := h.ownClient()
+	c.expect("ok", entry)
+	for _, step := range []struct{ lacks, want string }{{"1", "1 SQLITE_MISUSE"}, {"3", "SQLITE_MISUSE SQLITE_MISUSE"}} {
+		call := c.call
+		call.Body = fmt.Appendf(nil, `%s,"lacks":%s}`, bytes.TrimSuffix(body(c.baton, "SELECT * FROM last", line), []byte("}")), step.lacks)
+		c.check(h.submit(call), step.want)
+	}
 }
 
 func TestAnErrorLeavesTheTransactionOfOurOwnClientOpen(t *testing.T) {

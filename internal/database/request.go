@@ -62,7 +62,9 @@ func (x *executor) failWith(write func(code, message string), err error) {
 	if x.partly && message != code && (x.steps == 0 || x.call.client() != stock.AnyClient) {
 		message += "; the statements before it have committed"
 	}
-	if write(code, message); x.partly || x.conn.NotUndone(err) {
+	// Our own clients commit such rows later, if the transaction outlasts the call.
+	mayCommitLater := x.call.OwnClient && x.conn.KeptRows(err) && (x.txn != nil || x.call.beginName() != nil)
+	if write(code, message); x.partly || x.conn.NotUndone(err) || mayCommitLater {
 		x.out.NotUndone()
 	}
 }

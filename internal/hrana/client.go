@@ -91,6 +91,7 @@ type Result struct {
 	Rows            [][]Value
 	RawRows         []byte // their JSON, in place of Rows, from ParseAroundRows
 	AffectedRows    int64
+	RowsWritten     int64 // with those of triggers
 	LastInsertRowID int64
 }
 
@@ -253,6 +254,8 @@ func (p *responseParser) resultField(r *Result, key []byte) {
 		}
 	case "affected_row_count":
 		r.AffectedRows = p.integer(p.s.raw())
+	case "rows_written":
+		r.RowsWritten = p.integer(p.s.raw())
 	case "last_insert_rowid":
 		r.LastInsertRowID = p.integer(p.s.string())
 	default:

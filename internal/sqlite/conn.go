@@ -85,6 +85,7 @@ type Conn struct {
 	fault     error
 	pace      func() error
 	notUndone error // of the last statement that failed and committed
+	keptRows  error // likewise, and left rows in the open transaction
 
 	access      Access
 	guard       guard
@@ -407,7 +408,7 @@ func (c *Conn) Leave() Session {
 		c.fault, c.guard.configures = cmp.Or(c.fault, err), false
 	}
 	c.flagsSet, c.spilling.spilled = false, c.spilling.spilled && !c.Autocommit()
-	c.guard.sighting, c.notUndone = sighting{}, nil // whose texts can be long, and are in no account
+	c.guard.sighting, c.notUndone, c.keptRows = sighting{}, nil, nil // whose texts can be long, and are in no account
 	return s
 }
 

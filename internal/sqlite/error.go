@@ -60,9 +60,14 @@ func (c *Conn) error(rc C.int) error {
 		c.notUndone = err
 	} else if c.c.wrote != 0 || stranded {
 		c.fault = err
+	} else if rc == C.SQLITE_CONSTRAINT && c.c.terms.counting != 0 && c.ownChanges() > 0 && !c.Autocommit() {
+		c.keptRows = err // any other way to resolve a conflict leaves a count of zero
 	}
 	return err
 }
+
+// KeptRows reports whether the statement that has just failed with err has left rows in the open transaction, as OR FAIL does.
+func (c *Conn) KeptRows(err error) bool { return err != nil && err == c.keptRows }
 
 // NotUndone reports whether the statement that has just failed with err committed changes all the
 // same. SQL cannot tell: changes() leaves out what triggers wrote, and total_changes() counts what

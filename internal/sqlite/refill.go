@@ -69,6 +69,9 @@ func (r Refills) KeysWord() KeysWord {
 	return r.c.refill.word
 }
 
+// IgnoredKeysOff is that of the [Session].
+func (r Refills) IgnoredKeysOff() bool { return r.c.refill.ignored }
+
 // MissKeysOff tells of a PRAGMA foreign_keys = OFF that was refused. Its client may go on regardless.
 func (r Refills) MissKeysOff() { r.c.refill.ignored, r.c.refill.word, r.c.chosen = true, NoWord, false }
 

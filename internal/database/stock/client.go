@@ -3,7 +3,7 @@
 // refused: see journal/decisions/stock-clients.md.
 //
 // A [Guard] follows one call, a [Transaction] is what it keeps for the next, and a [Memory] is what a database knows
-// of calls on other streams. No call of Flotilla's own clients meets any of them. Package api/workaround has the
+// of calls on other streams. Flotilla's own clients meet only what own.go has. Package api/workaround has the
 // guesses that need a client's URL or connection.
 package stock
 

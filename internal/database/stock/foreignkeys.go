@@ -46,6 +46,9 @@ func (g *Guard) MustChangeNothing() bool { return g.refusedOff && !g.doomed.keys
 
 // ActionRefusal is [sqlite.KeysGuesser] for the statement at a step of its request.
 func (g *Guard) ActionRefusal(step int, saidOn bool, m *Memory, k *keys.Table, now time.Duration) (sqlite.ActionRefusal, error) {
+	if g.own.conn != nil {
+		return g.own.actionRefusal(), nil
+	}
 	c := &g.call
 	// A client that keeps a stream outside its transactions has it for a connection, and sends its PRAGMAs there.
 	keepsStream := c.Pipeline.Baton != nil && !g.continues && !c.Stream.OnSocket && c.Client == AnyClient

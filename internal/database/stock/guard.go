@@ -12,7 +12,7 @@ import (
 // A transaction or a PRAGMA ends with its stream. So what a call would leave to a stream that does not last is refused,
 // in the request that asks for it: clients do not look at the answer to a close.
 
-// A Call is one of a stock client.
+// A Call is one of a client.
 type Call struct {
 	Client   Client
 	Token    auth.Digest
@@ -21,6 +21,7 @@ type Call struct {
 	Pipeline *hrana.Pipeline // as that was decoded
 	// Closes says that its stream is closed by it, or by its socket just after it.
 	Closes bool
+	HasKey bool
 }
 
 // A Transaction is what is known of the client that has left one open.
@@ -42,6 +43,7 @@ type Guard struct {
 	missedNone bool // its token has been found to have no note of a missed OFF
 	counters   counters
 	migration  migration
+	own        ownCall // in place of all that, for our own client
 }
 
 // Begin comes before a call runs on a connection. txn is the transaction that it continues, or nil.
@@ -160,6 +162,7 @@ func (g *Guard) CheckWrite(s *sqlite.Stmt, at stream.Position) error {
 // CheckStatement refuses one that relies on something which its client has dropped. stmt is nil within a script.
 func (g *Guard) CheckStatement(s *sqlite.Stmt, stmt *hrana.Stmt, mayWrite bool) error {
 	if g.conn == nil {
+		g.checkOwnStatement(s)
 		return nil
 	}
 	s.Refuse(g.lostCounters(s, stmt == nil))
