@@ -1,9 +1,7 @@
 package api
 
 import (
-	"crypto/sha256"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -41,10 +39,23 @@ func (s *Server) serveAddresses(w http.ResponseWriter, r *http.Request, name str
 	respond(w, http.StatusOK, body)
 }
 
-// nameCluster lets a client check, before it sends a token or a write to an advertised address, that this leads to the
-// same cluster from where it stands.
 func (s *Server) nameCluster(w http.ResponseWriter) {
-	if id := s.o.Cluster.Issuer(); id != "" {
-		w.Header().Set("Flotilla-Cluster", fmt.Sprintf("%.8x", sha256.Sum256([]byte(id))))
+	if name := s.cluster.String(); name != "" {
+		w.Header().Set(admission.ClusterHeader, name)
 	}
+}
+
+// identify ties the answer to its request, and reports whether that is meant for this cluster. If not, it has refused it.
+func (s *Server) identify(w http.ResponseWriter, r *http.Request) bool {
+	meant := r.Header.Get(admission.ClusterHeader)
+	if echo := r.Header.Get(admission.EchoHeader); echo != "" {
+		if w.Header().Set(admission.EchoHeader, echo); meant == "" {
+			s.nameCluster(w)
+		}
+	}
+	p := s.cluster.Check([]byte(meant))
+	if p != nil {
+		fail(w, r, p)
+	}
+	return p == nil
 }

@@ -113,6 +113,7 @@ const (
 type Server struct {
 	o           Options
 	controller  *admission.Controller
+	cluster     *admission.ClusterName
 	sockets     *socket.Server
 	tracker     *workaround.Tracker
 	mux         *http.ServeMux // all but /db/
@@ -151,6 +152,7 @@ func New(o Options) (*Server, error) {
 		verifier = auth.NewVerifier(o.Secret)
 	}
 	s.serveSpool()
+	s.cluster = &admission.ClusterName{Issuer: func() string { return o.Cluster.Issuer() }}
 	s.controller = admission.New(admission.Options{
 		Fetch: s.fetchSpooled, Router: o.Router, Cluster: o.Cluster, Verifier: verifier, Audit: o.Audit, Logger: o.Logger,
 		MaxBody: o.MaxBody, Budget: o.Budget, Memory: machine.Account, Registerer: o.Registerer,
@@ -202,6 +204,7 @@ func (s *Server) openFastPath(l net.Listener) (_ *fastpath.Listener, err error) 
 		return nil, http.ErrServerClosed
 	}
 	s.fastPath, err = fastpath.Open(l, fastpath.Options{
+		Cluster:    s.cluster,
 		Controller: s.controller, TLS: s.tls, Logger: s.o.Logger, Draining: &s.draining,
 		Pace:           cmp.Or(s.o.Pace, new(pace.Pace)),
 		Lend:           s.o.Lend,

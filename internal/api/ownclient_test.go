@@ -47,6 +47,32 @@ func TestTheCallOfOurOwnClientReachesItsLeaderAsItIs(t *testing.T) {
 	}
 }
 
+type namedCluster struct{ fakeCluster }
+
+func (*namedCluster) Issuer() string { return "ours" }
+
+func TestAnAnswerNamesItsRequestAndACallForAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	secret, sign := newSecret(t)
+	f := start(t, Options{Secret: secret, Cluster: &namedCluster{}})
+	token := "Bearer " + sign(auth.Claims{Database: "acme", Cluster: "ours"})
+	for _, path := range []string{"v3/pipeline", "v3/cursor"} { // on the fast path, and off it
+		call := func(headers ...string) answer {
+			return f.do("POST /db/acme/"+path, text(`{"requests":[]}`), append(headers, admission.ClientHeader, "go/0.3.0")...)
+		}
+		first := call("Authorization", token, admission.EchoHeader, "a1")
+		name := first.Header.Get(admission.ClusterHeader)
+		if first.Header.Get(admission.EchoHeader) != "a1" || name == "" {
+			t.Errorf("%s: the answer has %v", path, first.Header)
+		}
+		f.expect(call("Authorization", token, admission.ClusterHeader, name), 200, "")
+		f.expect(call("Authorization", "Bearer of-another-cluster", admission.ClusterHeader, "theirs"), 421, "OTHER_CLUSTER")
+		if plain := call("Authorization", token); plain.Header.Get(admission.EchoHeader) != "" {
+			t.Errorf("%s: a later answer has %v", path, plain.Header)
+		}
+	}
+}
+
 // An earlier leader would take such a call for an administrator's.
 func TestAServiceTokenWaitsForTheUpgrade(t *testing.T) {
 	t.Parallel()

@@ -27,7 +27,7 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 	if rest, ok := strings.CutPrefix(endpoint, workaround.StreamPath); ok {
 		urlBaton, endpoint, _ = strings.Cut(rest, "/")
 	}
-	if s.controller.Secure() && r.Header["Origin"] != nil && allowOrigin(w, r) {
+	if s.controller.Secure() && r.Header["Origin"] != nil && allowOrigin(w, r) || !s.identify(w, r) {
 		return
 	}
 	switch {

@@ -66,6 +66,7 @@ type conn struct {
 	exchange admission.Exchange
 	done     func(database.Reply)
 	reply    database.Reply // written by done, before it posts
+	identity []byte         // lines of the response's head
 	unsent   []byte         // of the response's body
 	unmade   io.Reader      // what follows that, if the response has omitted some results
 	hold     admission.Hold
@@ -166,6 +167,12 @@ func (c *conn) call(l *loop, r request) {
 	if database.HasBaton(r.body) {
 		l.continued = l.now
 	}
+	c.identify(l.fastPath.o.Cluster, r)
+	if c.problem = l.fastPath.o.Cluster.Check(r.cluster); c.problem != nil {
+		c.standing.trust(false)
+		l.post(c)
+		return
+	}
 	authorization := unsafe.String(unsafe.SliceData(r.authorization), len(r.authorization))
 	grant, problem := g.Authorize(string(r.database), admission.Bearer(authorization)) // keeps no token
 	c.standing.trust(problem == nil)
@@ -182,6 +189,20 @@ func (c *conn) call(l *loop, r request) {
 	}
 	c.standing.serve(grant.Database)
 	g.Submit(&c.exchange, c.done)
+}
+
+// identify keeps the lines by which a client ties the answer to its request, and to this cluster.
+func (c *conn) identify(cluster *admission.ClusterName, r request) {
+	if c.identity = c.identity[:0]; r.echo == nil {
+		return
+	}
+	c.identity = append(append(c.identity, "\r\n"+admission.EchoHeader+": "...), r.echo...)
+	if r.cluster != nil {
+		return
+	}
+	if name := cluster.String(); name != "" {
+		c.identity = append(append(c.identity, "\r\n"+admission.ClusterHeader+": "...), name...)
+	}
 }
 
 // respond writes the head of the response, together with as much of the body as a turn allows.
@@ -204,6 +225,7 @@ func (c *conn) respond(l *loop, r admission.Response) error {
 	b = append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	b = strconv.AppendInt(b, int64(size), 10)
 	b = append(append(b, "\r\nDate: "...), l.date...)
+	b = append(b, c.identity...)
 	for name, value := range r.Headers {
 		b = append(append(append(append(b, "\r\n"...), name...), ": "...), value...)
 	}

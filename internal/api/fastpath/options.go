@@ -26,6 +26,7 @@ import (
 // Options configure a Listener. Only TLS, Lend, Memory and StrangerBudget may be left out.
 type Options struct {
 	Controller *admission.Controller
+	Cluster    *admission.ClusterName
 	TLS        *tls.Config
 	Logger     *slog.Logger
 	// Pace says how long requests may be left to gather, so that one waking serves many.

@@ -27,7 +27,7 @@ var (
 
 // A request points into the bytes that it was parsed from.
 type request struct {
-	database, authorization, key, id, body []byte
+	database, authorization, key, id, echo, cluster, body []byte
 
 	kind   database.Kind
 	client stock.Client
@@ -71,6 +71,7 @@ func parse(b []byte, maxBody int64) (r request, err error) {
 	if len(b) < r.size+length {
 		return r, errShortBody
 	}
+	r.echo, r.cluster = h.echo, h.cluster
 	r.id, r.traced = h.id, h.trace != nil
 	r.authorization, r.key, r.body = h.authorization, h.key, b[r.size:][:length]
 	if h.client != nil {
@@ -99,7 +100,9 @@ func (r *request) takeTarget(line []byte) bool {
 }
 
 // headers holds the values that matter. Each is nil until its header is seen.
-type headers struct{ host, length, connection, authorization, key, id, trace, version, client, agent []byte }
+type headers struct {
+	host, length, connection, authorization, key, id, echo, cluster, trace, version, client, agent []byte
+}
 
 func (h *headers) take(line []byte) bool {
 	colon := bytes.IndexByte(line, ':')
@@ -120,6 +123,10 @@ func (h *headers) take(line []byte) bool {
 		field = &h.key
 	case equalFold(name, "x-request-id"):
 		field = &h.id
+	case equalFold(name, "flotilla-echo"):
+		field = &h.echo
+	case equalFold(name, "flotilla-cluster"):
+		field = &h.cluster
 	case equalFold(name, "flotilla-trace"):
 		field = &h.trace
 	case equalFold(name, "x-libsql-client-version"):
