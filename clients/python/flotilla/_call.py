@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import queue
 import random
 import threading
@@ -21,6 +22,7 @@ _BLIND_PATIENCE = 5.0
 _BROKEN_TRIES = 10
 # Once a node has answered, there are others to try, and this one again.
 _FIRST_DIAL_TIMEOUT, _DIAL_TIMEOUT = 3.0, 1.0
+_MISDIRECTED = 421
 
 _jitter = random.SystemRandom()  # which leaves the application's seed alone
 
@@ -82,7 +84,7 @@ class _Call:
         self.doubt = request.in_doubt  # some attempt may have been applied
 
     def run(self) -> Reply:
-        node = self.cluster.pick(self.database.name, None)
+        node = self.cluster.pick(self.database.name, self.token, None)
         if self.request.kind is READ and self.cluster.reached and node is not self.cluster.leaders.get(self.database.name):
             self.patience = _BLIND_PATIENCE
         try:
@@ -94,7 +96,7 @@ class _Call:
                     self.look_around(may_join=False)
                 if self.reply is not None:
                     return self.reply
-                node = self.cluster.pick(self.database.name, self.last_node)
+                node = self.cluster.pick(self.database.name, self.token, self.last_node)
         finally:
             self.reply = self.reply or Reply()  # an interrupt ends the joiners too
 
@@ -106,7 +108,7 @@ class _Call:
                 look_around()
             if self.reply is not None:
                 raise _Ended
-            if monotonic() - began >= MAX_SILENCE and self.cluster.should_leave(node):
+            if monotonic() - began >= MAX_SILENCE and self.cluster.should_leave(node, self.database.name, self.token):
                 raise ConnectionError("the node has gone silent, or has lost its cluster")
 
         exchange, streams = Exchange(node.pool, tick), False
@@ -124,13 +126,19 @@ class _Call:
     def exchange(self, node: Node, exchange: Exchange) -> Reply | Failure:
         name, request = self.database.name, self.request
         dial_timeout = min(_DIAL_TIMEOUT if self.cluster.reached else _FIRST_DIAL_TIMEOUT, self.database.timeout)
-        response = exchange.send(f"/db/{name}/{request.path()}", self.headers, self.body or None, dial_timeout)
+        echo = os.urandom(8).hex()
+        headers = f"{self.headers}Flotilla-Echo: {echo}\r\n" + ("" if node.given else f"Flotilla-Cluster: {node.cluster}\r\n")
+        response = exchange.send(f"/db/{name}/{request.path()}", headers, self.body or None, dial_timeout)
+        if response.getheader("Flotilla-Echo", echo) != echo:
+            raise ConnectionError("the answer is that of another request")
+        if response.status == _MISDIRECTED and not node.given:
+            return Failure(NO_ANSWER, f"{node.address} has passed to another cluster", retryable=True)
         if response.status != 200 or not response.getheader("Content-Type", "").startswith("application/json"):
             return replace(_refusal_of(node, response), request_id=response.getheader("X-Request-Id"))
         reply = open_cursor(exchange, response, self.database.timeout) if request.as_cursor else request.decode(exchange.read(response))
         failure = reply.failure = reply.failure and replace(reply.failure, request_id=response.getheader("X-Request-Id"))
         setback = None if failure is None or self.is_definite(failure) else failure
-        self.cluster.note_answer(node, setback is None, name, response.getheader("Flotilla-Leader"))
+        self.cluster.note_answer(node, setback is None, name, response.getheader("Flotilla-Leader"), response.getheader("Flotilla-Cluster"))
         if setback is None:
             self.cluster.refresh_list(node, name, self.token)
         return setback or reply
@@ -154,7 +162,7 @@ class _Call:
             self.fail(replace(last, message=message, retryable=True), beside_another=may_join)
         elif may_join and monotonic() - self.last_start >= self.patience:
             self.last_start, self.patience = monotonic(), 2 * self.patience
-            node = self.cluster.pick(self.database.name, self.last_node)
+            node = self.cluster.pick(self.database.name, self.token, self.last_node)
             self.joining += in_background(threading.Thread(target=lambda: self.joiners.put(self.attempt(node, None))))
 
     def note(self, attempt: _Attempt, beside_another: bool = False) -> None:

@@ -13,7 +13,7 @@ from ._request import READ, Request
 
 Fields = dict[str, None | int | float | str | bytes]  # text that is not UTF-8 is bytes too
 
-_WAIT = "4s"  # less than any patience with a read
+_MAX_WAIT = 4.0  # less than any patience with a read
 
 
 @dataclass(frozen=True)
@@ -58,8 +58,9 @@ def _commit(c: dict[str, Any]) -> Commit:
 
 
 def follow(database: Database, after: str) -> Iterator[Commit]:
+    wait = f"{min(_MAX_WAIT, database.timeout / 3):.3f}s"
     while True:
-        reply = call(database, Request(READ, [], reads_feed=urlencode({"after": after, "wait": _WAIT})))
+        reply = call(database, Request(READ, [], reads_feed=urlencode({"after": after, "wait": wait})))
         if reply.failure is not None:
             raise reply.failure.error()
         page = reply.results[0]

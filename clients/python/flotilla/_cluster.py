@@ -1,7 +1,8 @@
 """Where a cluster is, and which addresses work from here.
 
 An address that the cluster has named is down until a probe has found that cluster there. So a call never waits for
-one that a firewall hides, nor goes to a stranger that has the same address on this side of a tunnel.
+one that a firewall hides, nor goes to a stranger that has the same address on this side of a tunnel. A balancer may have
+several clusters behind it, so a database goes to such an address only once it is known to be in that cluster.
 """
 
 import atexit
@@ -13,6 +14,7 @@ import os
 import ssl
 import threading
 from time import monotonic
+from typing import NamedTuple
 
 from ._address import parse_node
 from ._errors import InterfaceError
@@ -38,9 +40,18 @@ class Node:
         self.heard = -math.inf  # when it last gave a result
         self.probed = -math.inf  # when the last probe ended
         self.probing = False
+        self.cluster: str | None = None  # as the last probe has found it
 
     def set_up(self, up: bool) -> None:
         self.down_since = None if up else self.down_since or monotonic()
+
+
+class _List(NamedTuple):
+    """The nodes of a cluster, and the token that it has named them for."""
+
+    cluster: str | None
+    nodes: set[Node | None]
+    token: str
 
 
 def _is_local(address: Address) -> bool:
@@ -65,26 +76,27 @@ class Cluster:
         self._all = list(self.given)
         self._turn = 0
         self._next_list = -math.inf
-        self._id: str | None = None  # as the list of nodes has named it
+        self._homes: dict[str, str] = {}  # each database's cluster, as its last answer at a given address named it
+        self._list = _List(None, set(), "")
 
-    def pick(self, database: str, avoid: Node | None) -> Node:
+    def pick(self, database: str, token: str, avoid: Node | None) -> Node:
         """Returns the leader, or else the next node that is up, or else the next that was given. It passes over avoid if it can."""
         if os.getpid() != self._process:  # a fork in C, as uWSGI's, runs no hook of Python's
             self.forget_connections()
         with self._lock:
-            leader = self.leaders.get(database)
-            if leader and leader is not avoid and self._is_up(leader):
+            leader, home = self.leaders.get(database), self._home_of(database, token)
+            if leader and leader is not avoid and self._serves(leader, home):
                 return leader
-            if other := self._next_up(avoid):
+            if other := self._next_up(home, avoid):
                 return other
-            if avoid and self._is_up(avoid):
+            if avoid and self._serves(avoid, home):
                 return avoid
             return self.given[(self.given.index(avoid) + 1) % len(self.given) if avoid and avoid.given else 0]
 
-    def should_leave(self, node: Node) -> bool:
+    def should_leave(self, node: Node, database: str, token: str) -> bool:
         """For a call that waits. A slow statement is no reason, and silence is none while there is nowhere else to go."""
         with self._lock:
-            if monotonic() - node.heard < MAX_SILENCE or not self._next_up(node):
+            if monotonic() - node.heard < MAX_SILENCE or not self._next_up(self._home_of(database, token), node):
                 return False
             if monotonic() - node.probed >= MAX_SILENCE:
                 self._start_probe(node)
@@ -94,7 +106,7 @@ class Cluster:
         with self._lock:
             node.set_up(False)
 
-    def note_answer(self, node: Node, served: bool, database: str, leader_host: str | None) -> None:
+    def note_answer(self, node: Node, served: bool, database: str, leader_host: str | None, cluster: str | None) -> None:
         """served says that the node gave a result, which one that is cut off from its peers cannot."""
         with self._lock:
             self.reached = True
@@ -103,6 +115,10 @@ class Cluster:
                 node.set_up(True)
             if leader := leader_host and self._named(node, leader_host):
                 self.leaders[database] = leader
+                if cluster is None and leader in self._list.nodes:  # a node of release 0.2 names none
+                    cluster = self._list.cluster
+            if cluster and node.given:
+                self._homes[database] = cluster
 
     def refresh_list(self, node: Node, database: str, token: str) -> None:
         """Asks a node for the others now and then, so that one address is enough to outlive its node."""
@@ -129,13 +145,25 @@ class Cluster:
             if status == 200:
                 listed = {self._named(node, host) for host in hosts}
                 self._all = [n for n in self._all if n.given or n in listed]
-                self._id, self._next_list = cluster_id, monotonic() + _LIST_LIFE
+                self._list, self._next_list = _List(cluster_id, listed, token), monotonic() + _LIST_LIFE
+                if cluster_id:
+                    self._homes[database] = cluster_id
 
-    def _next_up(self, avoid: Node | None) -> Node | None:
+    def _home_of(self, database: str, token: str) -> str | None:
+        """One that has had no answer is in the listed cluster if no balancer is given, or if that has taken its token."""
+        if home := self._homes.get(database):
+            return home
+        is_listed = token and token == self._list.token or self._list.nodes.issuperset(self.given)
+        return self._list.cluster if is_listed else None
+
+    def _serves(self, node: Node, home: str | None) -> bool:
+        return self._is_up(node) and (node.given or home is not None and node.cluster == home)
+
+    def _next_up(self, home: str | None, avoid: Node | None) -> Node | None:
         for _ in self._all:
             self._turn = (self._turn + 1) % len(self._all)
             node = self._all[self._turn]
-            if node is not avoid and self._is_up(node):
+            if node is not avoid and self._serves(node, home):
                 return node
         return None
 
@@ -160,7 +188,8 @@ class Cluster:
         with self._lock:
             node.probing, node.probed = False, monotonic()
             hidden_by_balancer = node.given and 0 < status < 500
-            ready = status == 200 and cluster_id is not None and cluster_id == self._id
+            ready = status == 200 and cluster_id is not None
+            node.cluster = cluster_id or node.cluster
             node.set_up(ready or hidden_by_balancer or node.heard > began)
 
     def _named(self, by: Node, host: str) -> Node | None:

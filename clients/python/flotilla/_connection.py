@@ -10,11 +10,13 @@ from ._call import Database
 from ._changes import Commit, follow
 from ._cluster import cluster_at
 from ._cursor import Cursor, RowFactory
-from ._errors import Error, Failure, InterfaceError, NotSupportedError, Outcome, ProgrammingError
-from ._request import Result, Step
-from ._retry import DEFAULT_TIMEOUT, awaits_transaction, retry
+from ._errors import Error, Failure, InterfaceError, Outcome, ProgrammingError
+from ._key import awaits_transaction
+from ._request import BEGIN_READ, BEGIN_WRITE, COMMIT_STEP, Result, Step
+from ._retry import DEFAULT_TIMEOUT, retry
+from ._run import correct
 from ._sql import Statement, Verb, analyse, split
-from ._stream import BEGIN_READ, BEGIN_WRITE, COMMIT, Stream
+from ._stream import Stream
 from ._values import Parameters, WireRow, encode_arguments
 
 T = TypeVar("T")
@@ -61,6 +63,8 @@ class Session:
         self.stream = Stream(database)
         self.level: IsolationLevel = ""
         self.closed = False
+        self._in_transact = False  # whose work is one transaction, which commits only as that returns
+        self._commit_waits = False  # the work has asked for that
 
     def open(self) -> Stream:
         if self.closed:
@@ -69,14 +73,11 @@ class Session:
 
     def execute(self, sql: str, parameters: Parameters) -> tuple[Statement | None, Result | None, Iterator[WireRow] | None]:
         stream, statement = self.open(), analyse(sql)
-        if statement is None or statement.begins_or_ends:
-            if statement:
-                self._control(statement)
+        if statement is None or self._control(statement):
             return None, None, None
         step = Step(statement, encode_arguments(statement, parameters))
-        if not stream.transaction and self.level is not None and _begins(statement):
+        if not stream.transaction and self._begins(statement):
             stream.begin(BEGIN_WRITE)
-        self._check_savepoints([statement])
         reply = stream.run([step])
         return statement, reply.results[0], reply.rows
 
@@ -85,38 +86,71 @@ class Session:
         if statement is None or statement.verb is not Verb.WRITE:
             raise ProgrammingError("executemany() is for a statement that writes")
         calls = _in_calls(Step(statement, encode_arguments(statement, p) + _NO_ROWS) for p in parameters)
-        first = list(itertools.islice(calls, 2))
+        steps, following = next(calls, None), next(calls, None)
         alone = self.level is None and not stream.transaction
-        if not first or alone and len(first) == 1:
-            return _affected(stream.run([BEGIN_WRITE, *first[0], COMMIT]).results[1:-1]) if first else 0
+        if steps is None or alone and following is None:
+            return _affected(stream.run([BEGIN_WRITE, *steps, COMMIT_STEP]).results[1:-1]) if steps else 0
         if not stream.transaction:
             stream.begin(BEGIN_WRITE)
-        with self.ending() if alone else contextlib.nullcontext():
-            return sum(_affected(stream.run(steps).results) for steps in itertools.chain(first, calls))
+        affected = 0
+        with self._ending() if alone else contextlib.nullcontext(), stream.all_or_nothing() as run:
+            while steps:
+                affected += _affected(run(steps, following is None))
+                steps, following = following, next(calls, None)
+        return affected
 
     def executescript(self, script: str) -> None:
         stream, statements = self.open(), split(script)
-        stream.commit()
-        if statements and _stands_alone(statements):
-            stream.run([Step(s, _NO_ROWS) for s in statements])
+        had_written = stream.transaction is not None and stream.transaction.wrote
+        self.commit()
+        committed = had_written and not stream.transaction
+        if stream.transaction and statements and not any(map(_may_control, statements)):
+            stream.run_whole([Step(s, _NO_ROWS) for s in statements])
             return
-        committed = False
         try:
-            for controls, group in itertools.groupby(statements, lambda s: s.begins_or_ends):
+            if statements and not stream.transaction and _stands_alone(statements):
+                stream.run([Step(s, _NO_ROWS) for s in statements])
+                return
+            for controls, group in itertools.groupby(statements, _may_control):
                 for part in ([s] for s in group) if controls else [list(group)]:
-                    if controls:
-                        self._control(part[0])
-                    else:
-                        self._check_savepoints(part)
+                    had_written = stream.transaction is not None and stream.transaction.wrote
+                    if not self._control(part[0]):
                         stream.run([Step(s, _NO_ROWS) for s in part])
-                    committed |= not stream.transaction and any(s.may_write or s.verb is Verb.COMMIT for s in part)
+                    committed |= not stream.transaction and (had_written and part[0].verb is not Verb.ROLLBACK or part[0].may_write)
         except Error as e:
-            if committed and e.outcome is Outcome.NOT_APPLIED:
-                e.outcome, e.retryable = Outcome.PARTLY_APPLIED, False
+            self._abandon_script(e, committed)
             raise
 
+    def commit(self) -> None:
+        stream = self.open()
+        if self._in_transact and stream.transaction and not stream.transaction.failure:
+            self._commit_waits = True
+        else:
+            stream.commit()
+
+    def rollback(self) -> None:
+        """The work of `transact` goes on in a new transaction, unless that would drop what it takes to be committed."""
+        tx = self.stream.transaction
+        if not self._in_transact or tx is None:
+            self.stream.rollback()
+        elif self._commit_waits or tx.failure:
+            message = "the work of transact() is one transaction, so this has also undone what came before its commit()"
+            tx.failure = tx.failure or self.stream.lose(tx, Failure("SQLITE_MISUSE", message))
+        else:
+            self.stream.rollback()
+            self.stream.begin(BEGIN_WRITE)
+
+    def transact(self, work: Callable[[], T]) -> T:
+        self.open().begin(BEGIN_WRITE)
+        with self._ending():
+            self._in_transact, self._commit_waits = True, False
+            try:
+                return work()
+            finally:
+                self._in_transact = False
+
     @contextlib.contextmanager
-    def ending(self) -> Generator[None, None, None]:
+    def _ending(self) -> Generator[None, None, None]:
         """Commits after a block, or else rolls back."""
         try:
             yield
@@ -124,19 +158,37 @@ class Session:
         finally:
             self.stream.rollback()
 
-    def _control(self, statement: Statement) -> None:
+    def _control(self, statement: Statement) -> bool:
+        """Runs a statement that may begin or end the transaction, and reports whether it was one."""
+        stream, tx = self.stream, self.stream.transaction
         if statement.verb is Verb.BEGIN:
-            self.stream.begin(Step(statement))
-        elif not self.stream.transaction:
-            raise Failure("SQLITE_ERROR", f"cannot {statement.word} - no transaction is active").error()
-        elif statement.verb is Verb.COMMIT:
-            self.stream.commit()
+            stream.begin(Step(statement))
+        elif statement.word == "savepoint" and tx is None and not self._begins(statement):
+            stream.begin(Step(statement))
+        elif statement.word == "release" and tx and tx.opener.statement.verb is Verb.SAVEPOINT:
+            stream.release(Step(statement))
+        elif not statement.begins_or_ends:
+            return False
         else:
-            self.stream.rollback()
+            if not statement.is_bare:
+                stream.check_syntax(statement)
+            if tx is None:
+                raise Failure("SQLITE_ERROR", f"cannot {statement.word} - no transaction is active").error()
+            end = self.commit if statement.verb is Verb.COMMIT else self.rollback
+            end()
+        return True
 
-    def _check_savepoints(self, statements: list[Statement]) -> None:
-        if not self.stream.transaction and any(s.verb is Verb.SAVEPOINT for s in statements):
-            raise NotSupportedError("a savepoint needs an open transaction; send BEGIN first")
+    def _begins(self, statement: Statement) -> bool:
+        """Within `once` a read does too, or a repeat would judge by what the first run has written."""
+        return self.level is not None and (statement.changes_rows or awaits_transaction() and statement.word != "pragma")
+
+    def _abandon_script(self, error: Error, committed: bool) -> None:
+        """A later COMMIT must not store the first half of a script that is called not applied."""
+        tx = self.stream.transaction
+        if tx and tx.wrote and not tx.failure:
+            self.stream.lose(tx, Failure("SQLITE_ABORT", f"a script has failed within the transaction, so roll that back: {error}"))
+        if committed:
+            correct(error, Outcome.PARTLY_APPLIED)
 
 
 class Connection:
@@ -177,7 +229,7 @@ class Connection:
         return self.cursor().executescript(script)
 
     def batch(self, statements: Iterable[str | tuple[str, Parameters]], /) -> list[Cursor]:
-        """Runs statements in one round trip, and returns a cursor for each. Outside a transaction, they are one.
+        """Runs statements in one round trip, and returns a cursor for each. They are applied together or not at all.
 
         Prefer it to `transact`: it survives a change of leader, and holds no lock while it travels.
         """
@@ -191,11 +243,11 @@ class Connection:
         if not steps:
             return []
         if stream.transaction:
-            reply = stream.run(steps)
+            reply = stream.run_whole(steps)
         elif awaits_transaction() and any(s.statement.verb is Verb.WRITE for s in steps):
             reply = self.transact(lambda _: stream.run(steps))
         else:
-            reply = stream.run([BEGIN_WRITE if any(s.statement.may_write for s in steps) else BEGIN_READ, *steps, COMMIT])
+            reply = stream.run([BEGIN_WRITE if any(s.statement.may_write for s in steps) else BEGIN_READ, *steps, COMMIT_STEP])
             del reply.results[0]
         return [self.cursor().show(step.statement, result, reply.rows) for step, result in zip(steps, reply.results)]
 
@@ -205,23 +257,19 @@ class Connection:
 
     def commit(self) -> None:
         """After an error, the transaction must be rolled back. That does not undo a COMMIT whose outcome is unknown."""
-        self._session.open().commit()
+        self._session.commit()
 
     def rollback(self) -> None:
-        self._session.open().rollback()
+        self._session.open()
+        self._session.rollback()
 
     def transact(self, work: Callable[["Connection"], T]) -> T:
         """Runs work in a transaction that has the write lock, and commits that unless it raises.
 
         If the transaction is lost, as when its leader changes, the work runs again in a new one. So it should
-        change nothing outside the database.
+        change nothing outside the database. A commit() within it, also that of a script or a `with` block, waits for its end.
         """
-        def run() -> T:
-            self.begin()
-            with self._session.ending():
-                return work(self)
-
-        return retry(run, self._session.stream.database.timeout)
+        return retry(lambda: self._session.transact(lambda: work(self)), self._session.stream.database.timeout)
 
     def changes(self, after: str = "") -> Iterator[Commit]:
         """Yields the commits of the change feed after a cursor, or from the oldest that is kept, and waits for more.
@@ -238,16 +286,17 @@ class Connection:
 
     def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
         """Commits, or rolls back after an error. As in sqlite3, it does not close."""
+        if error is not None:
+            return self._session.rollback()
         try:
-            if error is None:
-                self.commit()
-        finally:
-            self._session.stream.rollback()
+            self.commit()
+        except BaseException:
+            self._session.rollback()
+            raise
 
 
-def _begins(statement: Statement) -> bool:
-    """Within `once` a read does too, or a repeat would judge by what the first run has written."""
-    return statement.changes_rows or statement.word == "savepoint" or awaits_transaction() and statement.word != "pragma"
+def _may_control(statement: Statement) -> bool:
+    return statement.begins_or_ends or statement.verb is Verb.SAVEPOINT
 
 
 def _affected(results: list[Result]) -> int:

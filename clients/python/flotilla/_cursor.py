@@ -58,12 +58,12 @@ class Cursor:
         return self.show(*self._start().execute(sql, parameters))
 
     def executemany(self, sql: str, parameters: Iterable[Parameters], /) -> Cursor:
-        """Sends thousands of rows in a call. With `isolation_level=None` too, they commit together or not at all."""
+        """Sends thousands of rows in a call. They are applied together or not at all, also within a transaction."""
         self.rowcount = self._start().executemany(sql, parameters)
         return self
 
     def executescript(self, script: str, /) -> Cursor:
-        """Commits an open transaction first. Outside a BEGIN of its own, the script's statements commit one by one."""
+        """Commits an open transaction first, but for that of `transact`. Outside a BEGIN of its own, the script's statements commit one by one."""
         self._start().executescript(script)
         return self
 

@@ -75,7 +75,7 @@ _CLASSES: dict[str, type[DatabaseError]] = {
 }
 _OUTCOMES = {
     "OUTCOME_UNKNOWN": Outcome.UNKNOWN, "IDEMPOTENCY_EXPIRED": Outcome.KEY_USED, "IDEMPOTENCY_MISMATCH": Outcome.KEY_USED,
-    "KEY_COMMITTED": Outcome.KEY_COMMITTED,
+    "KEY_UNDONE": Outcome.KEY_USED, "KEY_COMMITTED": Outcome.KEY_COMMITTED,
 }
 
 

@@ -29,6 +29,11 @@ class Step(NamedTuple):
     fields: str = ""  # of its JSON beside the SQL, each after a comma
 
 
+BEGIN_WRITE = Step(Statement("BEGIN IMMEDIATE", Verb.BEGIN))
+BEGIN_READ = Step(Statement("BEGIN TRANSACTION READONLY", Verb.BEGIN))
+COMMIT_STEP = Step(Statement("COMMIT", Verb.COMMIT))
+
+
 @dataclass(frozen=True)
 class Kind:
     """Says when a request may be sent again."""
@@ -67,6 +72,7 @@ class Request:
     rolls_back: bool = False  # it ends a transaction that a failed step has left open
     closes: bool = False  # it ends its stream
     as_cursor: bool = False  # the rows of its one step are streamed
+    lacks: int = 0  # the counters that are out of date on its stream, which a node then refuses to read
     in_doubt: bool = False  # an earlier request with its key may have been applied
     reads_feed: str = ""  # the query of one that has no steps, and whose one result is a page of the change feed
 
@@ -81,9 +87,10 @@ class Request:
         if self.baton is not None:
             head += '"baton":%s,' % quote(self.baton)
         stmts = [f'"stmt":{{"sql":{quote(s.statement.sql)}{s.fields}}}' for s in self.steps]
-        tail = '{"type":"get_autocommit"},{"type":"close"}]}' if self.closes else '{"type":"get_autocommit"}]}'
+        end = f',"lacks":{self.lacks}}}' if self.lacks else "}"
+        tail = ('{"type":"get_autocommit"},{"type":"close"}]' if self.closes else '{"type":"get_autocommit"}]') + end
         if self.as_cursor:
-            return f'{head}"batch":{{"steps":[{{{stmts[0]}}}]}}}}'.encode()
+            return f'{head}"batch":{{"steps":[{{{stmts[0]}}}]}}{end}'.encode()
         if len(stmts) == 1:
             return f'{head}"requests":[{{"type":"execute",{stmts[0]}}},{tail}'.encode()
         later = "".join([f',{{"condition":{{"type":"ok","step":{i}}},{stmt}}}' for i, stmt in enumerate(stmts[1:])])

@@ -1,19 +1,16 @@
-"""Running work again, and naming it.
-
-The client reports to these functions through context variables, since a library between them may hide errors, and
-has no way to pass a key.
-"""
+"""Running work again, and naming it."""
 
 import contextlib
 from collections.abc import Callable, Generator
-from contextvars import ContextVar
-from dataclasses import dataclass
 from time import monotonic, sleep
 from typing import TypeVar
 
 from ._call import pause
-from ._errors import Failure, Outcome, ProgrammingError
-from ._http import fits_header
+from ._errors import Failure, Outcome
+from ._key import Key, key_in_context
+from ._request import BEGIN_WRITE
+from ._run import Run, correct, current_run
+from ._stream import Stream
 
 # It outlasts a call that waits for the write lock and then uses all of its time, and is well within the life of a key's result.
 DEFAULT_TIMEOUT = 60.0
@@ -21,66 +18,26 @@ DEFAULT_TIMEOUT = 60.0
 T = TypeVar("T")
 
 
-@dataclass
-class Run:
-    """One call of the function that `retry` was given."""
-
-    outer: "Run | None"
-    lost: bool = False
-    committed: bool = False
-
-    def note_commit(self) -> None:
-        self.committed = True
-        if self.outer:
-            self.outer.note_commit()
-
-
-@dataclass
-class Key:
-    """A caller's. It names one piece of work, and a second would be taken for a repeat of the first."""
-
-    text: str
-    of_once: bool = False
-    taken: bool = False  # a write or a transaction has it, or has committed with it
-    committed: bool = False
-    found_committed: bool = False  # a transaction of an earlier call has
-
-
-current_run: ContextVar[Run | None] = ContextVar("flotilla_run", default=None)
-_current_key: ContextVar[Key | None] = ContextVar("flotilla_key", default=None)
-
-
-def awaits_transaction() -> bool:
-    """Reports whether this is the work of `once`, which has yet to begin its transaction."""
-    key = _current_key.get()
-    return key is not None and key.of_once and not key.taken
-
-
-def take_key() -> Key | None:
-    """Returns the caller's key, if there is one. Whoever fails to commit with it gives it back."""
-    key = _current_key.get()
-    if key and key.taken:
-        raise ProgrammingError("a key names one write, batch or transaction, and this is a second; put both in one")
-    if key:
-        key.taken = True
-    return key
-
-
 def retry(work: Callable[[], T], timeout: float = DEFAULT_TIMEOUT) -> T:
-    """Runs work that has a transaction, such as an ORM's, and runs it again if it fails after that transaction was lost.
+    """Runs work that has a transaction, such as an ORM's, and runs it again if that was lost, even if the work has caught the error.
 
     It does not if anything in the work may have committed. The work should change nothing outside the database, and
     must roll back when it fails, as a `with` block does. No run starts later than timeout seconds after the first has failed.
+    The outcome of an error speaks for all of the work.
     """
     deadline, failures = None, 0
     while True:
         run = Run(current_run.get())
         outer = current_run.set(run)
         try:
-            return work()
-        except Exception:
+            result = work()
+            if failure := run.unfinished():
+                raise failure.error()
+            return result
+        except Exception as e:
             deadline = deadline or monotonic() + timeout
-            if not run.lost or run.committed or monotonic() > deadline:
+            if not run.may_start_over() or monotonic() > deadline:
+                correct(e, run.outcome())
                 raise
         finally:
             current_run.reset(outer)
@@ -88,40 +45,62 @@ def retry(work: Callable[[], T], timeout: float = DEFAULT_TIMEOUT) -> T:
         sleep(pause(failures))
 
 
+def _spend(key: Key) -> None:
+    """Work that has changed nothing is done too."""
+    if key.unspent_at and key.is_free():
+        stream = Stream(key.unspent_at)
+        stream.begin(BEGIN_WRITE)
+        stream.commit(even_if_unchanged=True)
+
+
 @contextlib.contextmanager
 def _under(key: Key) -> Generator[None, None, None]:
-    if not 0 < len(key.text) <= 255 or not fits_header(key.text):
-        raise ProgrammingError("a key must have 1 to 255 printable ASCII characters, and no space at either end")
-    outer = _current_key.set(key)
+    outer, returned = key_in_context.set(key), False
     try:
         yield
+        retry(lambda: _spend(key))
+        if key.failure and key.failure.outcome in (Outcome.PARTLY_APPLIED, Outcome.UNKNOWN):  # the work has caught that
+            raise key.failure.error()
+        returned = True
+    except Exception as e:
+        if key.sent_to:
+            correct(e, Outcome.PARTLY_APPLIED if key.committed else Outcome.UNKNOWN)
+        raise
     finally:
-        _current_key.reset(outer)
+        key_in_context.reset(outer)
+        key.end(returned)
 
 
 def with_key(key: str) -> contextlib.AbstractContextManager[None]:
     """Names the one write, batch or transaction of a block, which is then applied at most once within 24 hours.
 
     A repeated write or batch gets the result of the first, or the outcome KEY_USED if its SQL or arguments differ, or
-    after ten minutes. A repeated transaction gets KEY_COMMITTED.
+    after ten minutes. A repeated transaction gets KEY_COMMITTED. A transaction must begin within the block.
     """
-    return _under(Key(key))
+    return _under(Key(key, of_once=False))
 
 
 def once(key: str, work: Callable[[], object]) -> bool:
     """Is `retry` for a transaction that has a name, such as the id of a request.
 
     Of all calls with one key within 24 hours, by any process, at most one commits, and the others return False.
-    So it is safe to call again after any error, and after a crash.
+    So it is safe to call again after any error, and after a crash. If the work commits and then writes again,
+    that is refused, and this call and each repeat raise PARTLY_APPLIED.
     """
     named = Key(key, of_once=True)
+
+    def was_done_before() -> bool:
+        return named.failure is not None and named.failure.outcome is Outcome.KEY_COMMITTED
+
     try:
         with _under(named):
             retry(work)
     except Exception:
-        if not named.found_committed:
+        if not was_done_before():
             raise
-    if not named.committed and not named.found_committed:
-        # It may have caught a doubt.
-        raise Failure("SQLITE_MISUSE", "the work of once() has returned without committing anything", Outcome.UNKNOWN, key=key).error()
-    return named.committed
+    if named.committed or was_done_before():
+        return named.committed
+    if named.failure and named.failure.outcome is not Outcome.NOT_APPLIED:
+        raise named.failure.error()
+    # It may have written on a thread, which has no key.
+    raise Failure("SQLITE_MISUSE", "the work of once() has returned without committing anything", Outcome.UNKNOWN, key=key).error()

@@ -51,6 +51,7 @@ class Statement:
     names: tuple[str, ...] = ()  # of its parameters, each with its prefix
     reads: int = 0  # the counters that it takes from earlier statements
     sets: int = 0
+    is_bare: bool = False  # it has nothing behind its first word but TRANSACTION
 
     @property
     def may_write(self) -> bool:
@@ -114,7 +115,7 @@ class _Reader:
             name = rest[0].strip("\"'`[]") if rest else ""
             if name in INITIAL_SETTINGS:  # all that it changes is in the baton
                 verb, setting = Verb.READ, name if len(rest) > 1 else None
-        return Statement(sql, verb, word, setting, tuple(self.names), self.reads, _SET_BY.get(word, 0))
+        return Statement(sql, verb, word, setting, tuple(self.names), self.reads, _SET_BY.get(word, 0), head[1:] in ([], ["transaction"]))
 
 
 def split(script: str) -> list[Statement]:

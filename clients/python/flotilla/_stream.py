@@ -1,26 +1,28 @@
 """A connection's Hrana stream, and its transaction."""
 
+import contextlib
 import os
 import threading
+from collections.abc import Callable, Generator
 from dataclasses import dataclass, replace
 
 from . import _request as kinds
 from ._call import Database, call
 from ._cluster import in_background
-from ._errors import NO_ANSWER, Failure, Outcome, ProgrammingError
-from ._request import Reply, Request, Step, needs_cursor
-from ._retry import Key, Run, awaits_transaction, current_run, take_key
+from ._errors import NO_ANSWER, Error, Failure, Outcome, ProgrammingError
+from ._key import Key, awaits_transaction, current_key
+from ._request import BEGIN_READ, BEGIN_WRITE, COMMIT_STEP, Reply, Request, Result, Step, needs_cursor
+from ._run import INTERRUPTED, Run, commit_in, current_run
 from ._sql import ALL_COUNTERS, INITIAL_SETTINGS, Statement, Verb, check_counters
 
-BEGIN_WRITE = Step(Statement("BEGIN IMMEDIATE", Verb.BEGIN))
-BEGIN_READ = Step(Statement("BEGIN TRANSACTION READONLY", Verb.BEGIN))
-COMMIT = Step(Statement("COMMIT", Verb.COMMIT))
 _ROLLBACK = Step(Statement("ROLLBACK", Verb.ROLLBACK))
+_MARK, _UNDO, _UNMARK = (Step(Statement(f"{verb} flotilla_call", Verb.SAVEPOINT)) for verb in ("SAVEPOINT", "ROLLBACK TO", "RELEASE"))
 
 _ROLLBACK_TIMEOUT = 5.0  # as long as a node lets an idle transaction keep a writer waiting
+_BEGAN_WITHOUT_KEY = "this transaction began without the key, as it may with a read; end it before the block, and begin one inside"
 
 
-@dataclass
+@dataclass(eq=False)
 class Transaction:
     """A node cannot know of a step that never reached it, and would commit the rest. So once a step has had no
     definite answer, nothing but ROLLBACK is sent."""
@@ -28,7 +30,9 @@ class Transaction:
     opener: Step
     key: Key | None
     run: Run | None
-    wrote: bool  # it has something to commit
+    denied_key: Key | None = None  # that it began under and could not have, so that it may only read
+    wrote: bool = False  # it has tried to
+    changed: bool = False  # it may have succeeded
     baton: str | None = None  # None while the opener waits to travel with the first statement
     failure: Failure | None = None  # why it cannot go on
 
@@ -56,38 +60,77 @@ class Stream:
             raise reply.failure.error()
         return reply
 
+    def run_whole(self, steps: list[Step]) -> Reply:
+        """Is `run` for the open transaction, which keeps nothing of the steps if one fails."""
+        tx = self.transaction
+        assert tx
+        if len(steps) == 1 or not any(s.statement.may_write for s in steps):
+            return self.run(steps)
+        if not any(s.statement.verb is Verb.SAVEPOINT for s in steps):
+            with self.all_or_nothing() as run:
+                return Reply(run(steps, True))
+        try:
+            return self.run(steps)
+        except Error as e:
+            tx.failure = tx.failure or self.lose(tx, Failure("SQLITE_ABORT", f"a batch with a savepoint has failed, so roll back: {e}"))
+            raise
+
+    @contextlib.contextmanager
+    def all_or_nothing(self) -> Generator[Callable[[list[Step], bool], list[Result]], None, None]:
+        """Yields a function that runs steps in the open transaction, and must be told which are the last. After an
+        exception all are undone. No other savepoint may be set or released meanwhile."""
+        tx, marked = self.transaction, False
+        assert tx
+
+        def run(steps: list[Step], last: bool) -> list[Result]:
+            nonlocal marked
+            self._check(tx, steps)  # so that the mark is sure to be set
+            first, marked = not marked, True
+            return self.run([_MARK] * first + steps + [_UNMARK] * last).results[first:][:len(steps)]
+
+        try:
+            yield run
+        except BaseException as e:
+            if marked and not tx.failure and (failure := self._run_inside(tx, [_UNDO, _UNMARK]).failure):
+                self.lose(tx, failure)
+            if isinstance(e, Error) and e.outcome is Outcome.PARTLY_APPLIED and e.code == "SQLITE_CONSTRAINT":  # as by OR FAIL
+                e.outcome, e.args = Outcome.NOT_APPLIED, (str(e).removesuffix(f"; {e.outcome.value}"),)
+            raise
+
     def begin(self, opener: Step) -> None:
         """Sends nothing, unless the caller has given a key, which is looked for under the write lock."""
         if self.transaction:
             raise (self.transaction.failure or Failure("SQLITE_ERROR", "cannot start a transaction within a transaction")).error()
-        key = None if opener.statement.sql.upper().rstrip().endswith("READONLY") else take_key()
-        tx = self.transaction = Transaction(BEGIN_WRITE if key else opener, key, current_run.get(), wrote=key is not None)
-        if key and (failure := self._run_inside(tx, []).failure):
-            self.transaction = None
-            key.found_committed |= failure.outcome is Outcome.KEY_COMMITTED
-            if _needs_upgrade(failure):
-                failure = replace(failure, message="a transaction with a key needs `flotilla cluster upgrade` first")
-            raise failure.error()
+        key = None if opener.statement.sql.upper().rstrip().endswith("READONLY") else current_key()
+        if key and opener.statement.verb is Verb.SAVEPOINT:
+            raise ProgrammingError("a transaction with a key must begin with BEGIN, and not with a savepoint")
+        if key is None:
+            self.transaction = Transaction(opener, None, current_run.get())
+        elif key.is_free():
+            self._begin_with(key)
+        else:  # as when an ORM reads back what it has committed
+            self.transaction = Transaction(BEGIN_READ, None, current_run.get(), denied_key=key)
 
-    def commit(self) -> None:
+    def commit(self, even_if_unchanged: bool = False) -> None:
         """After an error, the transaction waits for its rollback, so that no later COMMIT seems to succeed."""
         if (tx := self.transaction) is None:
             return
         if tx.failure:
             raise tx.failure.error()
-        if not tx.wrote:  # each of its reads has been confirmed, so it cannot fail any more
-            return self.rollback()
-        tx.failure = Failure(NO_ANSWER, "the COMMIT was interrupted", Outcome.UNKNOWN)
-        reply = call(self.database, Request(kinds.COMMIT, [COMMIT], tx.baton))
-        failure = None if reply.failure and reply.failure.code == "TRANSACTION_COMMITTED" else reply.failure
-        if tx.run and (failure is None or failure.outcome is not Outcome.NOT_APPLIED):
-            tx.run.note_commit()
-        if failure:
-            raise self._lose(tx, failure).error()
-        if tx.key:
-            tx.key.committed = True
-        self.transaction = None
-        self._adopt(reply)
+        if tx.key and not tx.changed and not even_if_unchanged:  # an ORM may go on to the transaction that the key is meant for
+            tx.key.unspent_at, tx.wrote = self.database, False
+        if tx.wrote or even_if_unchanged:
+            self._end_with(tx, COMMIT_STEP)
+        else:  # each of its reads has been confirmed, so it cannot fail any more
+            self.rollback()
+
+    def release(self, step: Step) -> None:
+        """For a transaction that a savepoint has begun. Only a node can tell whether this names that one, and so commits."""
+        tx = self.transaction
+        assert tx
+        if tx.failure or tx.baton is None:
+            self.run([])
+        self._end_with(tx, step)
 
     def rollback(self) -> None:
         """Cannot fail, since a transaction that gets no COMMIT never commits."""
@@ -95,9 +138,74 @@ class Stream:
         if tx is None or tx.failure:
             return
         if tx.key:
-            tx.key.taken = False
+            tx.key.give_back(tx, rolled_back=tx.wrote)
         if tx.baton and (reply := self._send_rollback(tx.baton)).failure is None:
             self._adopt(reply)
+
+    def check_syntax(self, statement: Statement) -> None:
+        """Has a node compile a text for which the client is going to send its own."""
+        explain = Step(Statement(f"EXPLAIN {statement.sql}", Verb.READ))
+        if failure := call(self.database, Request(kinds.READ, [explain], closes=True)).failure:
+            raise failure.error()
+
+    def lose(self, tx: Transaction, failure: Failure) -> Failure:
+        """Ends a transaction that cannot go on. The ROLLBACK only frees the lock sooner, so nobody waits for it."""
+        if failure.retryable:
+            failure = replace(failure, message=f"the transaction is lost, and may be started over: {failure.message}")
+        tx.failure = replace(failure, key=tx.key.text if tx.key else None)
+        if tx.run and failure.retryable:
+            tx.run.note_loss(tx.failure, tx.wrote)
+        if tx.key:
+            tx.key.give_back(tx, rolled_back=tx.wrote and failure.code.startswith("SQLITE_"))
+        if tx.baton and failure.outcome is not Outcome.UNKNOWN:
+            in_background(threading.Thread(target=self._send_rollback, args=(tx.baton,)))
+        return tx.failure
+
+    def _begin_with(self, key: Key) -> None:
+        tx = self.transaction = Transaction(BEGIN_WRITE, key, current_run.get())
+        key.take(tx)
+        if (failure := self._run_inside(tx, []).failure) is None:
+            return
+        self.transaction = None
+        if failure.outcome is Outcome.KEY_COMMITTED:
+            failure = key.note_found(self.database, failure)
+        elif failure.outcome is Outcome.KEY_USED:
+            key.failure = failure
+        elif _needs_upgrade(failure):
+            failure = replace(failure, message="a transaction with a key needs `flotilla cluster upgrade` first")
+        raise failure.error()
+
+    def _end_with(self, tx: Transaction, ender: Step) -> None:
+        def send() -> Reply:
+            reply = call(self.database, Request(kinds.COMMIT, [ender], tx.baton))
+            if reply.failure and reply.failure.code == "TRANSACTION_COMMITTED":
+                return Reply(autocommit=True)
+            return reply
+
+        if refusal := _refusal_to_write(tx):
+            raise self.lose(tx, refusal).error()
+        tx.failure = INTERRUPTED
+        reply = self._commit(tx.key, tx.run, tx, send)
+        tx.failure, failure = None, reply.failure
+        stays_open = ender is not COMMIT_STEP and reply.baton and not reply.autocommit and (failure is None or failure.code == "SQLITE_ERROR")
+        if stays_open:
+            tx.baton = reply.baton
+        elif failure:
+            failure = self.lose(tx, failure)
+        else:
+            self.transaction = None
+            self._adopt(reply)
+        if failure:
+            raise failure.error()
+
+    def _commit(self, key: Key | None, run: Run | None, name: object, send: Callable[[], Reply]) -> Reply:
+        """Every call that may commit passes through here."""
+        if key is None:
+            return commit_in(run, name, send)
+        sent_before, key.sent_to = key.sent_to, self.database
+        reply = Reply(failure=key.failure) if key.failure else commit_in(run, key.text, send)
+        key.note_commit(reply.failure, sent_before)
+        return reply
 
     def _adopt(self, reply: Reply) -> None:
         if reply.autocommit and reply.baton:
@@ -108,23 +216,31 @@ class Stream:
         request = Request(kinds.READ, steps, rolls_back=any(s.verb is Verb.BEGIN for s in statements))
         if any(s.may_write for s in statements):
             request.kind, request.key = kinds.WRITE, os.urandom(16).hex()
-        if any(s.verb is Verb.WRITE for s in statements):
-            if awaits_transaction():  # a repeat would get the result of the first, and seem to have committed too
-                raise ProgrammingError("the work of once() must write in a transaction or a batch; use with_key() for a statement or a script")
-            if run := current_run.get():
-                run.note_commit()
-            if key := take_key():
-                reply = self._run_on_new_stream(replace(request, key=key.text))
-                key.taken = key.committed = reply.failure is None
-                return reply
+        writes = any(s.verb is Verb.WRITE for s in statements)
+        if writes and (key := current_key()):
+            return self._run_with(key, replace(request, key=key.text))
         check_counters(statements, self._lacks)
+        return self._commit(None, None, request.key, lambda: self._run_here(request)) if writes else self._run_here(request)
+
+    def _run_with(self, key: Key, request: Request) -> Reply:
+        if awaits_transaction():  # a repeat would get the result of the first, and seem to have committed too
+            raise ProgrammingError("the work of once() must write in a transaction or a batch; use with_key() for a statement or a script")
+        if not key.is_free():
+            return Reply(failure=key.refuse_write())
+        key.take(request)
+        try:
+            return self._commit(key, None, request.key, lambda: self._run_on_new_stream(request))
+        finally:
+            key.give_back(request)
+
+    def _run_here(self, request: Request) -> Reply:
         reply = self._open(request)
         if reply.failure and _needs_upgrade(reply.failure):  # with its key, it cannot be applied beside an attempt without an answer
             return self._run_on_new_stream(replace(request, in_doubt=reply.failure.outcome is Outcome.UNKNOWN))
-        if needs_cursor(steps, reply):
+        if needs_cursor(request.steps, reply):
             return self._open(replace(request, as_cursor=True))
         self._adopt(reply)
-        self._lacks &= ~_counters_set(steps, reply)
+        self._lacks &= ~_counters_set(request.steps, reply)
         return reply
 
     def _run_on_new_stream(self, request: Request) -> Reply:
@@ -138,7 +254,7 @@ class Stream:
         before = [_setting(name, value) for name, value in sorted(self._settings.items()) if value != INITIAL_SETTINGS[name]]
         # A node before version 4 takes a PRAGMA that is left standing for one that was meant for later calls.
         after = [_setting(name, INITIAL_SETTINGS[name]) for s in before + steps if (name := s.statement.setting)]
-        reply = call(self.database, replace(request, steps=before + steps + after, baton=None, closes=True))
+        reply = call(self.database, replace(request, steps=before + steps + after, baton=None, lacks=0, closes=True))
         reply.results = reply.results[len(before):][:len(steps)]
         self._lacks |= _counters_set(steps, reply)
         return reply
@@ -160,23 +276,30 @@ class Stream:
             if reply.failure:
                 return Reply(failure=reply.failure)
             self._adopt(reply)
-        request.baton = self._baton
+        request.baton, request.lacks = self._baton, self._lacks
         return call(self.database, request)
+
+    def _check(self, tx: Transaction, steps: list[Step]) -> None:
+        """Raises unless the steps may be sent."""
+        check_counters((s.statement for s in steps), self._lacks)
+        if not tx.failure and any(s.statement.verb is Verb.WRITE for s in steps) and (refusal := _refusal_to_write(tx)):
+            raise self.lose(tx, refusal).error()
 
     def _run_inside(self, tx: Transaction, steps: list[Step]) -> Reply:
         """Runs steps that cannot commit. An error of their SQL leaves the transaction open."""
         if tx.failure:
             return Reply(failure=tx.failure)
-        check_counters((s.statement for s in steps), self._lacks)
+        self._check(tx, steps)
         tx.wrote = tx.wrote or any(s.statement.may_write for s in steps)
         try:
-            reply = self._advance(tx, Request(kinds.STEP, steps, tx.baton))
+            reply = self._advance(tx, Request(kinds.STEP, steps, tx.baton, lacks=self._lacks))
             if not tx.failure and needs_cursor(steps, reply):
-                reply = self._advance(tx, Request(kinds.STEP, steps, tx.baton, as_cursor=True))
+                reply = self._advance(tx, Request(kinds.STEP, steps, tx.baton, lacks=self._lacks, as_cursor=True))
         except BaseException as e:  # such as KeyboardInterrupt
-            self._lose(tx, Failure(NO_ANSWER, f"a statement of the transaction has ended with {e!r}; roll it back"))
+            self.lose(tx, Failure(NO_ANSWER, f"a statement of the transaction has ended with {e!r}; roll it back"))
             raise
         self._lacks &= ~_counters_set(steps, reply)
+        tx.changed = tx.changed or tx.wrote and (reply.failure is not None or any(map(_may_have_changed, steps, reply.results)))
         return reply
 
     def _advance(self, tx: Transaction, request: Request) -> Reply:
@@ -185,24 +308,15 @@ class Stream:
         else:
             reply = self._open(Request(kinds.BEGIN, [tx.opener, *request.steps], key=tx.key.text if tx.key else None))
             begun, reply.results = bool(reply.results), reply.results[1:]
+        may_only_read = not begun and reply.failure is not None and reply.failure.code == "SQLITE_READONLY"
+        if may_only_read and tx.opener.statement.sql == BEGIN_WRITE.statement.sql and tx.key is None:  # a library asks for the lock in case
+            tx.opener = BEGIN_READ
+            return self._advance(tx, request)
         if begun and reply.baton and not reply.autocommit:
             tx.baton = reply.baton
         else:
-            reply.failure = self._lose(tx, reply.failure or Failure("SQLITE_MISUSE", "the transaction has ended unexpectedly"))
+            reply.failure = self.lose(tx, reply.failure or Failure("SQLITE_MISUSE", "the transaction has ended unexpectedly"))
         return reply
-
-    def _lose(self, tx: Transaction, failure: Failure) -> Failure:
-        """Ends a transaction that cannot go on. The ROLLBACK only frees the lock sooner, so nobody waits for it."""
-        if failure.retryable:
-            failure = replace(failure, message=f"the transaction is lost, and may be started over: {failure.message}")
-        tx.failure = replace(failure, key=tx.key.text if tx.key else None)
-        if tx.run:
-            tx.run.lost |= failure.retryable
-        if tx.key:
-            tx.key.taken = False
-        if tx.baton and failure.outcome is not Outcome.UNKNOWN:
-            in_background(threading.Thread(target=self._send_rollback, args=(tx.baton,)))
-        return tx.failure
 
     def _send_rollback(self, baton: str) -> Reply:
         database = replace(self.database, timeout=min(self.database.timeout, _ROLLBACK_TIMEOUT))
@@ -217,6 +331,21 @@ class Stream:
                 self._unsettled = self._unsettled or reply.baton is None or reply.baton != self._baton
             else:
                 reply.results.append(result)
+
+
+def _refusal_to_write(tx: Transaction) -> Failure | None:
+    if tx.run and (refusal := tx.run.refusal()):
+        return refusal
+    if tx.denied_key:
+        return tx.denied_key.refuse_write()
+    key = current_key()
+    if key and (tx.key is None or tx.key.text != key.text):
+        return key.refuse_write() if key.sent_to else Failure("SQLITE_MISUSE", _BEGAN_WITHOUT_KEY, key=key.text)
+    return tx.key and tx.key.failure
+
+
+def _may_have_changed(step: Step, result: Result) -> bool:
+    return result.get("rows_written") != 0 if step.statement.changes_rows else step.statement.may_write
 
 
 def _read_back(name: str) -> Step:

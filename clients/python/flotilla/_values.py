@@ -36,12 +36,24 @@ def _blob(value: bytes) -> str:
     return '{"type":"blob","base64":"%s"}' % binascii.b2a_base64(bytes(value), newline=False).decode()
 
 
+def _datetime(value: datetime.datetime) -> str:
+    if value != value:
+        raise Failure("SQLITE_MISMATCH", f"SQLite cannot store {value}; pass None").error()
+    return _text(value.isoformat(" "))
+
+
+def _decimal(value: decimal.Decimal) -> str:
+    if not value.is_finite():
+        raise Failure("SQLITE_MISMATCH", f"a Decimal of {value} would be stored as that word; pass None or a float").error()
+    return _text(str(value))
+
+
 # A subclass comes before its base.
 _ENCODERS: dict[type, Callable[[Any], str]] = {
     type(None): lambda _: '{"type":"null"}', bool: _integer, int: _integer, float: _float, str: _text,
     bytes: _blob, bytearray: _blob, memoryview: _blob,
-    datetime.datetime: lambda v: _text(v.isoformat(" ")), datetime.date: lambda v: _text(v.isoformat()),
-    datetime.time: lambda v: _text(v.isoformat()), decimal.Decimal: lambda v: _text(str(v)),
+    datetime.datetime: _datetime, datetime.date: lambda v: _text(v.isoformat()),
+    datetime.time: lambda v: _text(v.isoformat()), decimal.Decimal: _decimal,
 }
 
 
@@ -58,6 +70,8 @@ def encode_arguments(statement: Statement, parameters: Parameters) -> str:
     """Returns the field of a statement that has them, after a comma."""
     encoder: Callable[[Any, Any], Callable[[Any], str]] = _ENCODERS.get
     if isinstance(parameters, (tuple, list)) or not isinstance(parameters, Mapping):
+        if not hasattr(parameters, "__getitem__"):  # a set has no order
+            raise ProgrammingError(f"the arguments must be a sequence or a mapping, and not a {type(parameters).__name__}")
         return ',"args":[%s]' % ",".join([encoder(v.__class__, _other)(v) for v in parameters])
     try:
         values = [(name, parameters[name[1:]]) for name in statement.names]

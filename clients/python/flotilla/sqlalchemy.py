@@ -16,6 +16,7 @@ from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect
 
 import flotilla
 from ._connection import IsolationLevel
+from ._patterns import translate_all
 from ._sql import RESERVED_PREFIX, SQLITE_VERSION, Verb, analyse
 
 # A connection keeps its level as one of sqlite3's, which are all the same to it.
@@ -83,7 +84,13 @@ class Dialect(SQLiteDialect):
 
     def do_execute(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
         _begin_for(cursor.connection, statement)
-        cursor.execute(statement, parameters)
+        cursor.execute(*translate_all(statement, parameters) if isinstance(parameters, (tuple, list)) else (statement, parameters))
+
+    def do_executemany(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
+        if "REGEXP" in statement:
+            translated = [translate_all(statement, arguments) for arguments in parameters]
+            statement, parameters = translated[0][0], [arguments for _, arguments in translated]
+        cursor.executemany(statement, parameters)
 
     def do_execute_no_params(self, cursor: Any, statement: str, context: Any = None) -> None:
         self.do_execute(cursor, statement, (), context)

@@ -152,7 +152,7 @@ def test_a_key_names_one_piece_of_work(db: Connection, stored: Stored) -> None:
             db.execute(INSERT)
 
     assert [flotilla.once("k", post), flotilla.once("k", post)] == [True, False]
-    with fails(flotilla.ProgrammingError, match="second"):
+    with fails(flotilla.ProgrammingError, Outcome.PARTLY_APPLIED, "second"):
         flotilla.once("twice", lambda: [db.transact(lambda db: db.execute(INSERT)) for _ in range(2)])
     with fails(flotilla.ProgrammingError, Outcome.UNKNOWN, "without committing"), db:
         flotilla.once("forgotten", lambda: db.execute(INSERT))

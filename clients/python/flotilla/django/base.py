@@ -6,11 +6,13 @@ OPTIONS are those of `flotilla.connect`. `atomic()` takes the write lock with it
 
 import re
 import ssl
+import sys
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, cast
 
+import django.db
 from django.core.exceptions import ImproperlyConfigured
 from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.base.creation import BaseDatabaseCreation
@@ -18,6 +20,7 @@ from django.db.backends.sqlite3 import base, features, introspection, operations
 from django.utils import dateparse
 
 import flotilla
+from .._patterns import translate_all
 from .._sql import RESERVED_PREFIX, SQLITE_VERSION
 from .._values import Parameters
 from .functions import expand, literal
@@ -28,6 +31,8 @@ _CONVERTERS: dict[str, Callable[[Any], Any]] = {
     "datetime": dateparse.parse_datetime, "timestamp": dateparse.parse_datetime,
 }
 _PLACEHOLDER = re.compile(r"%(?:\((\w+)\))?([s%])")
+# Before 5.2, Django looks for a table's or an index's name as a string in double quotes, which a node does not take.
+_SCHEMA_LOOKUP = re.compile(r'''(SELECT sql FROM sqlite_master WHERE type='\w+' (?:and|AND) name=)"(.*)"''')
 
 
 def _with_placeholders(query: str) -> str:
@@ -38,9 +43,11 @@ class Cursor(flotilla.Cursor):
     """Takes %s and %(name)s for its placeholders."""
 
     def execute(self, sql: str, parameters: Parameters | None = None, /) -> flotilla.Cursor:
+        if parameters is None and (lookup := _SCHEMA_LOOKUP.fullmatch(sql)):
+            sql, parameters = f"{lookup[1]}%s", [lookup[2]]
         sql, parameters = (sql, ()) if parameters is None else (_with_placeholders(sql), parameters)
         if not isinstance(parameters, Mapping):
-            sql, parameters = expand(sql, parameters)
+            sql, parameters = expand(*translate_all(sql, parameters))
         super().execute(sql, parameters)
         converters = [_CONVERTERS.get((column[1] or "").lower()) for column in self.description or ()]
         if any(converters):
@@ -54,10 +61,14 @@ class Cursor(flotilla.Cursor):
 class DatabaseFeatures(features.DatabaseFeatures):
     can_clone_databases = can_share_in_memory_db = False
     test_db_allows_multiple_connections = True
-    max_query_params = cast(Any, 32766)
+    max_query_params = cast(Any, 4096)  # a node takes eight times as many, but Django only estimates what a batch binds
 
 
 class DatabaseOperations(operations.DatabaseOperations):
+    def bulk_batch_size(self, fields: Any, objs: Any) -> int:
+        size = super().bulk_batch_size(fields, objs)
+        return size if django.VERSION[:2] >= (4, 1) else min(size, 500)  # which joins rows with UNION ALL
+
     def _quote_params_for_last_executed_query(self, params: Iterable[Any]) -> Any:
         return tuple(map(literal, params))  # where Django would ask the database
 
@@ -113,6 +124,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
     features_class = DatabaseFeatures
     introspection_class = DatabaseIntrospection
     ops_class = DatabaseOperations
+    _lost: BaseException | None = None  # why the open transaction could not go back to a savepoint
 
     def get_connection_params(self) -> dict[str, Any]:
         settings = self.settings_dict
@@ -133,4 +145,20 @@ class DatabaseWrapper(base.DatabaseWrapper):
         return False
 
     def _start_transaction_under_autocommit(self) -> None:
+        self._lost = None
         self.cursor().execute("BEGIN IMMEDIATE")
+
+    def _savepoint_rollback(self, sid: str) -> None:
+        try:
+            cast(Any, super())._savepoint_rollback(sid)
+        except django.db.Error as e:
+            self._lost = e.__cause__
+            raise
+
+    def rollback(self) -> None:
+        """If a block catches the error of an inner one whose transaction has ended, Django rolls back in silence, and
+        `atomic()` seems to have committed. It would swallow an error of its own here too."""
+        lost, self._lost = self._lost, None
+        super().rollback()
+        if lost and sys.exc_info()[0] is None:
+            raise lost

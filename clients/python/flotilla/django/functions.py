@@ -29,7 +29,7 @@ def literal(value: Any) -> str:
 
 
 _FIRST_YEAR, _LAST_YEAR = 1840, 2100  # a zone keeps its offset beyond these
-_SHIFTED_ZONE = re.compile(r"(.*?)(?:(?<!GMT)([-+])(\d\d?)(?::(\d\d))?)?")  # Etc/GMT+10 is a name
+_SHIFTED_ZONE = re.compile(r"(.*?)(?:(?<!GMT)([-+])(\d\d?)(?::?(\d\d))?)?")  # Etc/GMT+10 is a name
 
 
 @functools.lru_cache(maxsize=64)
@@ -112,20 +112,33 @@ def _microseconds(time: str) -> str:
     return f"(unixepoch(substr({time}, 1, 19)) * 1000000 + {_fraction(time)})"
 
 
+def _is_one_call(sql: str, function: str) -> bool:
+    outside: list[str] = []
+    depth, wrapping = 0, len(sql) - len(sql.lstrip("("))
+    for match in tokens(sql):
+        depth += (match[0] == "(") - (match[0] == ")")
+        if depth <= wrapping and match[0] not in "()":
+            outside.append(match[0])
+    return outside == [function]
+
+
 def _shift(time: str, sign: str, duration: str) -> str:
-    """A date moves by whole days, as in Python."""
+    """A date moves by whole days, as in Python, and a time of day gives NULL, as in Django."""
     total, day = f"({_microseconds(time)} {sign} {duration})", 86400 * 10**6
     fraction = f"(({total} % 1000000 + 1000000) % 1000000)"
     days = f"(({duration} - ({duration} % {day} + {day}) % {day}) / {day})"
-    return (f"iif(length({time}) = 10, date({time}, ({sign}{days}) || ' days'), "
-            f"datetime(({total} - {fraction}) / 1000000, 'unixepoch') || {_decimals(fraction)})")
+    on_a_day = f"date({time}, ({sign}{days}) || ' days')"
+    if _is_one_call(time, "date"):  # which spares a constraint a dozen copies of a time zone
+        return on_a_day
+    return (f"iif(length({time}) = 10, {on_a_day}, iif(substr({time}, 3, 1) = ':', NULL, "
+            f"datetime(({total} - {fraction}) / 1000000, 'unixepoch') || {_decimals(fraction)}))")
 
 
 def _with_duration(connector: _Argument, left: str, right: str) -> str:
     sign = (connector.constant or "").strip()
     if sign in ("*", "/"):
         return f"{left} * {right}" if sign == "*" else f"1.0 * {left} / {right}"
-    swapped = f" WHEN typeof({right}) = 'text' THEN {_shift(right, sign, left)}" if sign == "+" else ""
+    swapped = f" WHEN typeof({right}) = 'text' THEN {_shift(right, sign, left)}" if sign == "+" and not _is_one_call(left, "date") else ""
     return f"CASE WHEN typeof({left}) = 'text' THEN {_shift(left, sign, right)}{swapped} ELSE {left} {sign} {right} END"
 
 
@@ -133,8 +146,11 @@ def _repeat(text: str, count: str) -> str:
     return f"iif({count} ISNULL, NULL, replace(hex(zeroblob({count})), '00', {text})) || substr({text}, 1, 0)"
 
 
-def _padding(text: str, length: str, fill: str) -> str:
-    return f"substr({_repeat(fill, length)}, 1, max({length} - length({text}), 0))"
+def _pad_left(text: str, length: str, fill: _Argument) -> str:
+    filled, cut = _repeat(fill, length), f"substr({text}, 1, {length})"
+    if isinstance(fill.constant, str) and len(fill.constant) == 1:  # so the text is needed only once, and may be random
+        return f"substr({filled} || {cut}, -{length})"
+    return f"substr({filled}, 1, max({length} - length({text}), 0)) || {cut}"
 
 
 _MIDNIGHT = "'1970-01-01 ' || "
@@ -154,10 +170,13 @@ _FUNCTIONS: dict[str, Callable[..., str]] = {
     "COT": lambda angle: f"1 / tan({angle})",
     "RAND": lambda: "(random() & 9007199254740991) / 9007199254740992.0",
     "REPEAT": _repeat,
-    "LPAD": lambda text, length, fill: f"{_padding(text, length, fill)} || substr({text}, 1, {length})",
-    "RPAD": lambda text, length, fill: f"substr({text}, 1, {length}) || {_padding(text, length, fill)}",
+    "LPAD": _pad_left,
+    "RPAD": lambda text, length, fill: f"substr({text} || {_repeat(fill, length)}, 1, {length})",
 }
 _NEEDS_ITS_QUERY = re.compile(r"\b(?:(?i:OVER)|MIN|MAX|SUM|AVG|COUNT)\b")
+_IS_RANDOM = re.compile(r"\brandom(?:blob)?\(", re.I)
+_DEFINES = re.compile(r"\s*(?:CREATE|ALTER)\b", re.I)
+_MAX_EXPRESSION = 1 << 20  # a schema is parsed whenever its database is opened
 _CALLS_ONE = re.compile(rf"\b(?:{'|'.join(_FUNCTIONS)})\(")
 
 
@@ -172,12 +191,12 @@ def expand(sql: str, parameters: Sequence[Any]) -> tuple[str, Sequence[Any]]:
     for match in tokens(sql):
         pieces += [sql[end:match.start()], f"?{next(numbers)}" if match[0] == "?" else match[0]]
         end = match.end()
-    expanded = _until_its_end(iter(filter(None, pieces)), parameters)[0]
+    expanded = _until_its_end(iter(filter(None, pieces)), parameters, not _DEFINES.match(sql))[0]
     last = max((int(match[0][1:]) for match in tokens(expanded) if match[0][0] == "?"), default=0)
     return expanded, parameters[:last] if next(numbers) == len(parameters) + 1 else parameters
 
 
-def _until_its_end(pieces: Iterator[str], parameters: Sequence[Any], inside: bool = False) -> list[str]:
+def _until_its_end(pieces: Iterator[str], parameters: Sequence[Any], may_query: bool, inside: bool = False) -> list[str]:
     """Expands up to the parenthesis that closes a list, and returns its members."""
     members: list[list[str]] = [[]]
     for piece in pieces:
@@ -189,20 +208,32 @@ def _until_its_end(pieces: Iterator[str], parameters: Sequence[Any], inside: boo
         elif piece != "(":
             member.append(piece)
         else:
-            inner = _until_its_end(pieces, parameters, inside=True)
+            inner = _until_its_end(pieces, parameters, may_query, inside=True)
             if member and member[-1] in _FUNCTIONS:
-                member[-1] = _apply(_FUNCTIONS[member[-1]], [_argument(text, parameters) for text in inner if text.strip()])
+                member[-1] = _apply(member[-1], [_argument(text, parameters) for text in inner if text.strip()], may_query)
             else:
                 member.append(f"({','.join(inner)})")
     return ["".join(member) for member in members]
 
 
-def _apply(function: Callable[..., str], arguments: list[_Argument]) -> str:
-    """Most repeat their arguments. So a long one, as from another such function, gets a name, unless it needs its own query's rows."""
-    names = {i: f"flotilla_{i}" for i, sql in enumerate(arguments) if len(sql) > 300 and not _NEEDS_ITS_QUERY.search(sql)}
-    body = function(*[_Argument(names[i]) if i in names else sql for i, sql in enumerate(arguments)])
-    named = ", ".join(f"{arguments[i]} AS {name}" for i, name in names.items())
-    return f"(SELECT {body} FROM (SELECT {named}))" if names else f"({body})"
+def _apply(name: str, arguments: list[_Argument], may_query: bool) -> str:
+    """Most repeat their arguments. So a long one, as from another such function, gets a name in a subquery. That is not
+    possible in a schema, nor for one that needs its own query's rows, nor for one that is drawn anew for each row."""
+    function = _FUNCTIONS[name]
+
+    def with_names(named: list[int]) -> str:
+        return function(*[_Argument(f"flotilla_{i}") if i in named else sql for i, sql in enumerate(arguments)])
+
+    drawn = [i for i, sql in enumerate(arguments) if _IS_RANDOM.search(sql)]
+    if any(with_names([i]).count(f"flotilla_{i}") > 1 for i in drawn):
+        raise NotSupportedError(f"on Flotilla, {name} would draw a random argument several times; store that in a column first")
+    long = [i for i, sql in enumerate(arguments) if len(sql) > 300 and i not in drawn]
+    named = [i for i in long if may_query and not drawn and not _NEEDS_ITS_QUERY.search(arguments[i])]
+    body = with_names(named)
+    if len(body) > _MAX_EXPRESSION:
+        raise NotSupportedError(f"on Flotilla, {name} of such an argument is too long here; give the inner function a column of its own")
+    names = ", ".join(f"{arguments[i]} AS flotilla_{i}" for i in named)
+    return f"(SELECT {body} FROM (SELECT {names}))" if named else f"({body})"
 
 
 def _argument(sql: str, parameters: Sequence[Any]) -> _Argument:

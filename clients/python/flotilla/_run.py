@@ -1,0 +1,98 @@
+"""What one run of some work has committed, lost or left in doubt. Every outcome of the work is computed from that.
+
+The client reports to it through a context variable, since a library between the two may hide errors.
+"""
+
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from dataclasses import replace
+from time import sleep
+
+from ._errors import NO_ANSWER, Error, Failure, Outcome
+from ._request import Reply
+
+INTERRUPTED = Failure(NO_ANSWER, "the call was interrupted", Outcome.UNKNOWN)
+
+
+class Run:
+    """One call of the function that `retry` was given. Tasks and threads that it has started may outlive that."""
+
+    def __init__(self, outer: "Run | None") -> None:
+        self.outer = outer
+        self.committed = False
+        self.doubts: dict[object, Failure] = {}  # by the write's key, or the transaction
+        self.loss: Failure | None = None  # of a transaction that might commit in another run
+        self.sending: set[object] = set()  # the calls under way that may commit
+        self._fenced = False
+
+    def note_loss(self, failure: Failure, wrote: bool) -> None:
+        """If the work can still start over, nothing more of this run may commit."""
+        untouched = not self.committed and not self.doubts
+        self._fenced |= untouched
+        if untouched or wrote:
+            self.loss = self.loss or failure
+
+    def may_start_over(self) -> bool:
+        """Waits until the fate of all that the run has sent is known. Each call has a timeout."""
+        while self._fenced and self.sending:
+            sleep(0.01)
+        return self._fenced and not self.committed and not self.doubts
+
+    def unfinished(self) -> Failure | None:
+        """Returns why work that has returned normally is not done."""
+        return next(iter(self.doubts.values()), self.loss)
+
+    def outcome(self) -> Outcome:
+        """Of work that has failed."""
+        return Outcome.UNKNOWN if self.doubts or self.sending else Outcome.PARTLY_APPLIED if self.committed else Outcome.NOT_APPLIED
+
+    def refusal(self) -> Failure | None:
+        """Returns why nothing more may be written in it."""
+        for run in _outwards(self):
+            if run._fenced and run.loss:
+                return replace(run.loss, message=f"this run of the work has been given up, after: {run.loss.message}", retryable=False)
+        return None
+
+
+current_run: ContextVar[Run | None] = ContextVar("flotilla_run", default=None)
+
+
+def _outwards(run: Run | None) -> Iterator[Run]:
+    while run:
+        yield run
+        run = run.outer
+
+
+def commit_in(began_in: Run | None, name: object, send: Callable[[], Reply]) -> Reply:
+    """Makes a call that may commit, unless its run has been given up. A later success under its name ends a doubt."""
+    runs = {*_outwards(began_in), *_outwards(current_run.get())}
+    call, failure, stays_open = object(), None, False
+    for run in runs:
+        run.sending.add(call)  # before the look at the fence, so that whoever sets that sees this call
+    try:
+        failure = next(filter(None, map(Run.refusal, runs)), None)
+        if failure:
+            return Reply(failure=failure)
+        failure = INTERRUPTED
+        reply = send()
+        failure, stays_open = reply.failure, reply.baton is not None and not reply.autocommit  # as after an inner RELEASE
+        return reply
+    finally:
+        for run in runs:
+            if failure and failure.outcome is Outcome.UNKNOWN:
+                run.doubts[name] = failure
+            elif failure.outcome is not Outcome.NOT_APPLIED if failure else not stays_open:
+                run.committed = True
+                run.doubts.pop(name, None)
+            run.sending.discard(call)
+
+
+def correct(error: BaseException, outcome: Outcome) -> None:
+    """Makes an error that leaves some work, and those that a library has wrapped in it, speak for all of that work."""
+    seen: set[int] = set()
+    cause: BaseException | None = error
+    while cause and id(cause) not in seen and outcome is not Outcome.NOT_APPLIED:
+        seen.add(id(cause))
+        if isinstance(cause, Error) and cause.outcome is Outcome.NOT_APPLIED:
+            cause.outcome, cause.retryable, cause.args = outcome, False, (f"{cause}; {outcome.value}",)
+        cause = cause.__cause__ or cause.__context__
