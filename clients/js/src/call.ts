@@ -1,9 +1,10 @@
 // A call sends the same bytes, at any node, until their answer is definite.
+import { randomUUID } from "node:crypto";
 import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
 import { Cursor } from "./cursor.js";
 import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
 import { fitsHeader, headersFor, type Answer, type Exchange, type Headers } from "./http.js";
-import { decode, encode, kinds, type Reply, type Request } from "./request.js";
+import { decode, encode, failed, kinds, type Reply, type Request } from "./request.js";
 
 export interface Database {
   name: string;
@@ -18,24 +19,34 @@ const BLIND_PATIENCE = 5000;
 // How often an address may take a request and give no answer, in a cluster that has never answered, before it
 // counts as a bad one. That takes about a second.
 const BROKEN_TRIES = 10;
+const MISDIRECTED = 421;
 
 /** Returns how long to wait after so many failures. */
 export const pause = (failures: number): number => (Math.min(2 ** (failures + 1), 400) * (1 + Math.random())) / 2;
 
-/** Never throws. If no answer was definite, the reply has only a failure, which speaks for all attempts. */
-export async function call(database: Database, request: Request): Promise<Reply> {
+/** Never throws. Its time counts from since. If no answer was definite, the reply has only a failure, which speaks for all attempts. */
+export async function call(database: Database, request: Request, since = performance.now()): Promise<Reply> {
   let token: string;
   try {
-    token = (await database.token()).trim();
+    const given = database.token();
+    token = (typeof given === "string" ? given : await inTime(given, database, since)).trim();
     if (!fitsHeader(token)) throw new Error("it has characters that no token has");
   } catch (cause) {
     const message = `getting the token of ${database.name}: ${describe(cause)}`;
     return failed({ code: "UNAUTHORIZED", message, outcome: "not_applied", retryable: false, key: request.key, cause });
   }
-  return new Promise((resolve) => new Call(database, request, token, resolve).start());
+  return new Promise((resolve) => new Call(database, request, token, since, resolve).start());
 }
 
-const failed = (failure: Failure): Reply => ({ results: [], failure, autocommit: false });
+/** Rejects once a call's time is up, unless what it waits for has come. */
+function inTime<T>(awaited: PromiseLike<T>, { timeout }: Database, since: number): Promise<T> {
+  let timer: NodeJS.Timeout | undefined;
+  const late = new Promise<never>((_, reject) => {
+    const left = since + timeout - performance.now();
+    if (left < 2 ** 31) timer = setTimeout(() => reject(new Error(`gave up after ${timeout} ms`)), left);
+  });
+  return Promise.race([awaited, late]).finally(() => clearTimeout(timer));
+}
 
 function describe(error: unknown): string {
   if (error instanceof AggregateError) return describe(error.errors[0]); // one for each address of a name
@@ -45,6 +56,8 @@ function describe(error: unknown): string {
 
 interface Attempt {
   node: Node;
+  /** What its answer repeats, unless that is of release 0.2. */
+  echo: string;
   exchange: Exchange;
   began: number;
 }
@@ -58,7 +71,6 @@ interface Setback extends Failure {
 class Call {
   readonly #body: string | undefined;
   readonly #headers: Headers;
-  readonly #began = performance.now();
   readonly #running = new Set<Attempt>();
   readonly #ticker = setInterval(() => this.#tick(), TICK);
   #pause: NodeJS.Timeout | undefined;
@@ -76,6 +88,7 @@ class Call {
     readonly database: Database,
     readonly request: Request,
     readonly token: string,
+    readonly since: number,
     readonly resolve: (reply: Reply) => void,
   ) {
     this.#body = request.readsFeed === undefined ? encode(request) : undefined;
@@ -85,12 +98,15 @@ class Call {
 
   start(): void {
     const { cluster, name } = this.database;
-    const node = cluster.pick(name, this.#last?.node);
+    const node = cluster.pick(name, this.token, this.#last?.node);
     const isBlindRead = this.request.kind === kinds.read && cluster.reached && node !== cluster.leaders.get(name);
     this.#patience ??= isBlindRead ? BLIND_PATIENCE : this.request.kind.patience * (1 + ((this.#body?.length ?? 0) >> 20));
     const { readsFeed, asCursor } = this.request;
     const path = `/db/${name}/${readsFeed === undefined ? (asCursor ? "v3/cursor" : "v3/pipeline") : `changes?${readsFeed}`}`;
-    const attempt = { node, exchange: cluster.send(node.url, path, this.#headers, this.#body), began: performance.now() };
+    const echo = randomUUID();
+    const headers: Headers = { ...this.#headers, "flotilla-echo": echo };
+    if (!node.given) headers["flotilla-cluster"] = node.cluster!;
+    const attempt = { node, echo, exchange: cluster.send(node.url, path, headers, this.#body), began: performance.now() };
     this.#lastStart = attempt.began;
     this.#running.add(attempt);
     this.#await(attempt).catch((cause: unknown) => this.#unanswered(attempt, cause));
@@ -98,6 +114,11 @@ class Call {
 
   async #await(a: Attempt): Promise<void> {
     const answer = await a.exchange.answer;
+    if ((answer.header("flotilla-echo") ?? a.echo) !== a.echo) throw new Error("the answer is that of another request");
+    if (answer.status === MISDIRECTED && !a.node.given) {
+      a.exchange.abort(new Error("the call goes elsewhere"));
+      return this.#setBack(a, { code: NO_ANSWER, message: `${a.node.url.origin} has passed to another cluster`, outcome: "not_applied", retryable: true });
+    }
     const requestId = answer.header("x-request-id");
     if (answer.status !== 200 || !answer.header("content-type")?.startsWith("application/json")) {
       return this.#setBack(a, { ...(await refusalOf(a.node, answer)), requestId });
@@ -107,7 +128,7 @@ class Call {
     if (!this.#running.has(a)) return reply.cursor?.close();
     const failure = reply.failure && Object.assign(reply.failure, { requestId });
     const definite = failure === undefined || this.#isDefinite(failure);
-    cluster.noteAnswer(a.node, definite, name, answer.header("flotilla-leader"));
+    cluster.noteAnswer(a.node, definite, name, answer.header("flotilla-leader"), answer.header("flotilla-cluster"));
     if (!definite) return this.#setBack(a, failure);
     cluster.refreshList(a.node, name, this.token);
     this.#running.delete(a);
@@ -154,14 +175,14 @@ class Call {
 
   #tick(): void {
     const now = performance.now();
-    const { cluster, timeout } = this.database;
-    if (now - this.#began >= timeout) {
+    const { cluster, name, timeout } = this.database;
+    if (now - this.since >= timeout) {
       const last = this.#last?.failure;
       const message = `gave up after ${timeout} ms${last ? `; the last attempt got: ${last.message}` : ""}`;
       return this.#fail({ code: NO_ANSWER, outcome: "not_applied", ...last, message, retryable: true });
     }
     for (const a of this.#running) {
-      if (now - a.began >= MAX_SILENCE && cluster.shouldLeave(a.node)) {
+      if (now - a.began >= MAX_SILENCE && cluster.shouldLeave(a.node, name, this.token)) {
         this.#unanswered(a, new Error("the node has gone silent, or has lost its cluster"));
       }
     }

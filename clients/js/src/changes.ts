@@ -35,7 +35,7 @@ export interface Page {
 }
 
 // Less than any patience with a read.
-const WAIT = "4s";
+const MAX_WAIT = 4000;
 
 function valueOf(value: unknown): Fields[string] {
   if (value === null || typeof value !== "object") return value as Fields[string];
@@ -49,8 +49,9 @@ const fieldsOf = (row: Fields): Fields => Object.fromEntries(Object.entries(row)
 const changeOf = (c: Change): Change => ({ ...c, key: fieldsOf(c.key), old: c.old && fieldsOf(c.old), new: c.new && fieldsOf(c.new) });
 
 export async function* follow(database: Database, after: string, goesOn: () => boolean): AsyncGenerator<Commit> {
+  const wait = `${Math.ceil(Math.min(MAX_WAIT, database.timeout / 3))}ms`;
   while (goesOn()) {
-    const { page, failure } = await call(database, { kind: kinds.read, steps: [], readsFeed: `after=${encodeURIComponent(after)}&wait=${WAIT}` });
+    const { page, failure } = await call(database, { kind: kinds.read, steps: [], readsFeed: `after=${encodeURIComponent(after)}&wait=${wait}` });
     if (failure !== undefined) throw new FlotillaError(failure);
     if (after === "" && !page!.on) throw refusal("REFUSED", `the change feed of ${database.name} is off`);
     for (const commit of page!.commits) yield { ...commit, changes: commit.changes?.map(changeOf) ?? [] };

@@ -1,21 +1,26 @@
 import { randomUUID } from "node:crypto";
-import type { InArgs, InStatement, IntMode, Client as LibsqlClient, ResultSet, Row, TransactionMode } from "@libsql/client";
+import type { InArgs, InStatement, Client as LibsqlClient, ResultSet, Row, TransactionMode } from "@libsql/client";
 import { transactionModeToBegin } from "@libsql/core/util";
 import { call, type Database } from "./call.js";
 import { follow, type Commit } from "./changes.js";
 import { clusterAt } from "./cluster.js";
 import { addressOf, checkOptions, DEFAULT_TIMEOUT, type Config } from "./config.js";
+import { currentKey } from "./context.js";
 import type { Cursor } from "./cursor.js";
-import { FlotillaError, refusal } from "./errors.js";
-import { kinds, needsCursor, stepOf, withoutRows, type Reply, type Request, type Statement, type Step } from "./request.js";
-import { awaitsTransaction, currentRun, retry, takeKey } from "./retry.js";
-import { beginsOrEnds, checkCounters, initialSettings, mayWrite, split } from "./sql.js";
+import { FlotillaError, NO_ANSWER, refusal } from "./errors.js";
+import { awaitsTransaction } from "./key.js";
+import { checkCaller, isPrisma } from "./prisma.js";
+import { failed, kinds, needsCursor, stepOf, withoutRows, type Reply, type Request, type Statement, type Step } from "./request.js";
+import { retry } from "./retry.js";
+import { Run } from "./run.js";
+import { exceptForeignKeys, Settings } from "./settings.js";
+import { beginsOrEnds, checkCounters, isWrite, mayWrite, split } from "./sql.js";
 import { Transaction } from "./transaction.js";
-import { resultSet, rowDecoder, type WireResult } from "./values.js";
+import { resultSet, rowDecoder, type Decoding, type WireResult } from "./values.js";
 
 /** Makes no request. A client is cheap, since all that have the same nodes share their connections. */
-export function createClient(config: Config): Client {
-  return new Client(config);
+export function createClient(this: unknown, config: Config): Client {
+  return new Client(config, isPrisma(this));
 }
 
 /** Each call outside a transaction has a stream of its own, so that any number can be in flight. */
@@ -23,15 +28,14 @@ export class Client implements LibsqlClient {
   readonly protocol = "http";
   closed = false;
   readonly #database: Database;
-  readonly #intMode: IntMode | undefined;
-  /** The PRAGMAs that the application has changed, as a node has read them back. Each stream begins with them. */
-  readonly #settings = new Map<string, number>();
+  readonly #decoding: Decoding;
+  readonly #settings = new Settings();
   #freeSlots: number;
   /** The calls that wait for a slot, by their place in line. */
   readonly #waiting = new Map<number, () => void>();
   #firstWaiting = 0;
 
-  constructor(config: Config) {
+  constructor(config: Config, ofPrisma: boolean) {
     const address = addressOf(config);
     checkOptions(config);
     const token = config.authToken ?? address.authToken ?? "";
@@ -41,7 +45,7 @@ export class Client implements LibsqlClient {
       token: typeof token === "function" ? token : () => token,
       timeout: config.timeout ?? DEFAULT_TIMEOUT,
     };
-    this.#intMode = config.intMode;
+    this.#decoding = { intMode: config.intMode, ofPrisma };
     this.#freeSlots = (config.concurrency ?? 20) || Infinity;
   }
 
@@ -51,18 +55,18 @@ export class Client implements LibsqlClient {
     const steps = [stepOf(typeof statement === "string" ? [statement, args] : statement)];
     checkStandsAlone(steps);
     const reply = await this.#run(steps);
-    if (needsCursor(steps, reply)) return resultSet(await (await this.#openCursor(steps)).whole(), this.#intMode);
-    return resultSet(resultsOf(reply)[0]!, this.#intMode);
+    if (needsCursor(steps, reply)) return resultSet(await (await this.#openCursor(steps)).whole(), this.#decoding);
+    return this.#resultSets(steps, resultsOf(reply))[0]!;
   }
 
   /** Runs statements as one transaction, in one round trip. Prefer it to `transact`: it survives a change of leader. */
   async batch(statements: Statement[], mode: TransactionMode = "deferred"): Promise<ResultSet[]> {
-    return this.#batch(statements, mode, this.#settings);
+    return this.#batch(statements, mode, false);
   }
 
   /** Is a batch with foreign keys off. */
   async migrate(statements: InStatement[]): Promise<ResultSet[]> {
-    return this.#batch(statements, "deferred", new Map([...this.#settings, ["foreign_keys", 0]]));
+    return this.#batch(statements, "deferred", true);
   }
 
   /** Runs a script in one call. Outside a BEGIN and COMMIT of its own, its statements commit one by one. */
@@ -78,7 +82,7 @@ export class Client implements LibsqlClient {
     if (steps[0]!.verb !== "read" || steps[0]!.setting) throw refusal("SQLITE_MISUSE", "only a query can be streamed");
     checkCounters(steps, 0);
     const cursor = await this.#openCursor(steps);
-    const decode = rowDecoder(cursor.cols, this.#intMode);
+    const decode = rowDecoder(cursor.cols, this.#decoding);
     for await (const page of cursor.pages()) for (const row of page) yield decode(row);
   }
 
@@ -93,15 +97,8 @@ export class Client implements LibsqlClient {
 
   async transaction(mode: TransactionMode = "write"): Promise<Transaction> {
     this.#checkOpen();
-    const opener = stepOf(transactionModeToBegin(mode));
-    let baton: string | undefined;
-    if (this.#settings.size > 0) {
-      const reply = await call(this.#database, { kind: kinds.read, steps: settingSteps(this.#settings) });
-      resultsOf(reply);
-      baton = reply.baton;
-    }
-    const key = mode === "read" ? undefined : takeKey();
-    return Transaction.begin(this.#database, this.#intMode, key ? stepOf("BEGIN IMMEDIATE") : opener, baton, key);
+    if (this.#decoding.ofPrisma) checkCaller(true);
+    return Transaction.begin(this.#database, this.#decoding, this.#settings, stepOf(transactionModeToBegin(mode)));
   }
 
   /**
@@ -139,47 +136,53 @@ export class Client implements LibsqlClient {
     if (this.closed) throw refusal("CLIENT_CLOSED", "the client is closed");
   }
 
-  async #batch(statements: Statement[], mode: TransactionMode, settings: Map<string, number>): Promise<ResultSet[]> {
+  async #batch(statements: Statement[], mode: TransactionMode, keysOff: boolean): Promise<ResultSet[]> {
     const steps = statements.map(stepOf);
     const control = steps.findIndex(beginsOrEnds);
     if (control >= 0) throw refusal("TRANSACTION_CLOSED", "a batch is one transaction, which none of its statements may begin or end", control);
-    if (awaitsTransaction() && settings === this.#settings && steps.some(isWrite)) return this.transact((tx) => tx.batch(statements), mode);
-    // What a batch sets, it sets for itself.
-    const whole = [stepOf(transactionModeToBegin(mode)), ...steps.map((s) => (s.setting ? { ...s, setting: undefined } : s)), stepOf("COMMIT")];
-    const { results, failure } = await this.#run(whole, settings);
+    if (awaitsTransaction() && !keysOff && steps.some(isWrite)) return this.transact((tx) => tx.batch(statements), mode);
+    const whole = [stepOf(transactionModeToBegin(mode)), ...steps.map(exceptForeignKeys), stepOf("COMMIT")];
+    const { results, failure } = await this.#run(whole, keysOff);
     if (failure !== undefined) throw new FlotillaError(failure, results.length <= steps.length ? results.length - 1 : -1);
-    return results.slice(1, -1).map((result) => resultSet(result, this.#intMode));
+    return this.#resultSets(steps, results.slice(1, -1));
+  }
+
+  /** A write has committed by now, whatever becomes of its rows. */
+  #resultSets(steps: Step[], results: WireResult[]): ResultSet[] {
+    try {
+      return results.map((result) => resultSet(result, this.#decoding));
+    } catch (error) {
+      if (!(error instanceof RangeError) || !steps.some(isWrite)) throw error;
+      throw Object.assign(new RangeError(`${error.message}; the write is committed`), { outcome: "partly_applied" });
+    }
   }
 
   /** Makes one call, with a key if it may write. Its bytes depend on no earlier call, so another process can send the same. */
-  async #run(steps: Step[], settings = this.#settings): Promise<Reply> {
+  async #run(steps: Step[], keysOff = false): Promise<Reply> {
     this.#checkOpen();
     checkCounters(steps, 0);
     const writes = steps.some(isWrite);
-    if (writes && awaitsTransaction()) { // a repeat would get the result of the first, and seem to have committed too
-      throw refusal("SQLITE_MISUSE", "the work of once() must write in a transaction or a batch; use withKey() for a statement or a script");
-    }
-    const [key, run] = writes ? [takeKey(), currentRun()] : [];
-    run?.noteCommit();
-    const before = settingSteps(settings);
-    const changes = steps.some((s) => s.setting);
-    const own = changes ? steps.flatMap((s) => (s.setting ? [s, stepOf(`PRAGMA ${s.setting}`)] : s)) : steps;
+    if (this.#decoding.ofPrisma) checkCaller(writes);
+    const [before, own] = [this.#settings.steps(keysOff), Settings.withReadBacks(steps)];
     const request: Request = { kind: kinds.read, steps: before.concat(own), closes: true };
-    if (steps.some(mayWrite)) [request.kind, request.key] = [kinds.write, key?.text ?? randomUUID()];
-    const reply = await this.#call(request);
-    if (key !== undefined) key.taken = key.committed = reply.failure === undefined;
+    if (steps.some(mayWrite)) [request.kind, request.key] = [kinds.write, randomUUID()];
+    const reply = await (writes ? this.#write(request) : this.#call(request));
     reply.results.splice(0, before.length);
-    if (changes) reply.results = reply.results.filter((result, i) => !this.#noteSetting(own[i - 1]?.setting, result));
+    if (own !== steps) reply.results = this.#settings.note(own, reply.results);
     return reply;
   }
 
-  /** Reports whether a result is that of a read-back. */
-  #noteSetting(name: string | undefined, result: WireResult): boolean {
-    if (name === undefined) return false;
-    const value = Number(resultSet(result, "number").rows[0]?.[0]);
-    if (value === initialSettings.get(name)) this.#settings.delete(name);
-    else this.#settings.set(name, value);
-    return true;
+  async #write(request: Request): Promise<Reply> {
+    const key = currentKey();
+    if (key === undefined) return Run.commit(undefined, request.key, () => this.#call(request));
+    if (awaitsTransaction()) { // a repeat would get the result of the first, and seem to have committed too
+      throw refusal("SQLITE_MISUSE", "the work of once() must write in a transaction or a batch; use withKey() for a statement or a script");
+    }
+    if (!key.isFree) return failed(await key.refuseWrite());
+    key.take(request);
+    const reply = await key.commit(this.#database, undefined, () => this.#call({ ...request, key: key.text }));
+    key.giveBack(request);
+    return reply;
   }
 
   async #openCursor(steps: Step[]): Promise<Cursor> {
@@ -191,10 +194,15 @@ export class Client implements LibsqlClient {
 
   /** Transactions do not queue here, where the writes that wait for their lock could keep them out. */
   async #call(request: Request): Promise<Reply> {
+    const since = performance.now();
+    // This needs no timer, since those who have the slots were made earlier, and so run out of time earlier.
     if (this.#freeSlots > 0) this.#freeSlots--;
     else await new Promise<void>((resolve) => this.#waiting.set(this.#firstWaiting + this.#waiting.size, resolve));
     try {
-      return await call(this.#database, request);
+      const { timeout } = this.#database;
+      if (performance.now() - since < timeout) return await call(this.#database, request, since);
+      const message = `gave up after ${timeout} ms, in which the client's other calls left it no turn`;
+      return failed({ code: NO_ANSWER, message, outcome: "not_applied", retryable: true, key: request.key });
     } finally {
       const next = this.#waiting.get(this.#firstWaiting);
       if (next === undefined) this.#freeSlots++;
@@ -203,11 +211,6 @@ export class Client implements LibsqlClient {
     }
   }
 }
-
-const isWrite = (step: Step): boolean => step.verb === "write";
-
-const settingSteps = (settings: Map<string, number>): Step[] =>
-  settings.size === 0 ? [] : [...settings].map(([name, value]) => `PRAGMA ${name} = ${value}`).sort().map(stepOf);
 
 function resultsOf(reply: Reply): WireResult[] {
   if (reply.failure !== undefined) throw new FlotillaError(reply.failure);

@@ -1,6 +1,7 @@
 // Where a cluster is, and which addresses work from here. An address that the cluster has named is down until a
 // probe has found that cluster there. So a call never waits for one that a firewall hides, nor goes to a stranger
-// that has the same address on this side of a tunnel.
+// that has the same address on this side of a tunnel. A balancer may have several clusters behind it, so a database goes
+// to such an address only once it is known to be in that cluster.
 import type { Config } from "./config.js";
 import { fetchSender, headersFor, nodeSender, type Send } from "./http.js";
 
@@ -24,6 +25,8 @@ export class Node {
   heard = -Infinity;
   probed = -Infinity;
   probing = false;
+  /** As the last probe has found it. */
+  cluster: string | undefined;
 
   constructor(
     readonly url: URL,
@@ -50,8 +53,10 @@ export class Cluster {
   #all: Node[];
   #turn = 0;
   #nextList = 0;
-  /** As the list of nodes has named it. */
-  #id: string | undefined;
+  /** Each database's cluster, as its last answer at a given address named it. */
+  readonly #homes = new Map<string, string>();
+  /** The nodes of a cluster, and the token that it has named them for. */
+  #list: { cluster: string | undefined; nodes: Set<Node | undefined>; token: string } | undefined;
 
   constructor(
     urls: string[],
@@ -63,25 +68,25 @@ export class Cluster {
   }
 
   /** Returns the leader, or else the next node that is up, or else the next that was given. It passes over avoid if it can. */
-  pick(database: string, avoid: Node | undefined): Node {
-    const leader = this.leaders.get(database);
-    if (leader !== undefined && leader !== avoid && this.#isUp(leader)) return leader;
-    const other = this.#nextUp(avoid);
+  pick(database: string, token: string, avoid: Node | undefined): Node {
+    const [leader, home] = [this.leaders.get(database), this.#homeOf(database, token)];
+    if (leader !== undefined && leader !== avoid && this.#serves(leader, home)) return leader;
+    const other = this.#nextUp(home, avoid);
     if (other !== undefined) return other;
-    if (avoid !== undefined && this.#isUp(avoid)) return avoid;
+    if (avoid !== undefined && this.#serves(avoid, home)) return avoid;
     return this.given[(this.given.findIndex((n) => n === avoid) + 1) % this.given.length]!;
   }
 
   /** For a call that waits for n. A slow statement is no reason, and silence is none while there is nowhere else to go. */
-  shouldLeave(n: Node): boolean {
+  shouldLeave(n: Node, database: string, token: string): boolean {
     const now = performance.now();
-    if (now - n.heard < MAX_SILENCE || this.#nextUp(n) === undefined) return false;
+    if (now - n.heard < MAX_SILENCE || this.#nextUp(this.#homeOf(database, token), n) === undefined) return false;
     if (now - n.probed >= MAX_SILENCE) void this.#probe(n);
     return n.downSince !== undefined;
   }
 
   /** served says that n gave a result, which one that is cut off from its peers cannot. */
-  noteAnswer(n: Node, served: boolean, database: string, leaderHost: string | undefined): void {
+  noteAnswer(n: Node, served: boolean, database: string, leaderHost: string | undefined, cluster: string | undefined): void {
     this.reached = true;
     if (served) {
       n.heard = performance.now();
@@ -89,6 +94,8 @@ export class Cluster {
     }
     const leader = leaderHost === undefined ? undefined : this.#named(n, leaderHost);
     if (leader !== undefined) this.leaders.set(database, leader);
+    if (leader !== undefined && this.#list?.nodes.has(leader)) cluster ??= this.#list.cluster; // a node of release 0.2 names none
+    if (cluster !== undefined && n.given) this.#homes.set(database, cluster);
   }
 
   /** Asks a node for the others now and then, so that one address is enough to outlive its node. */
@@ -100,16 +107,28 @@ export class Cluster {
       if (status !== 200) return;
       const listed = new Set((JSON.parse(body) as { nodes: string[] }).nodes.map((host) => this.#named(from, host)));
       this.#all = this.#all.filter((n) => n.given || listed.has(n));
-      [this.#id, this.#nextList] = [id, performance.now() + LIST_LIFE];
+      [this.#list, this.#nextList] = [{ cluster: id, nodes: listed, token }, performance.now() + LIST_LIFE];
+      if (id !== undefined) this.#homes.set(database, id);
     };
     refresh().catch(() => undefined); // it is tried again
   }
 
-  #nextUp(avoid: Node | undefined): Node | undefined {
+  /** One that has had no answer is in the listed cluster if no balancer is given, or if that has taken its token. */
+  #homeOf(database: string, token: string): string | undefined {
+    const [home, list] = [this.#homes.get(database), this.#list];
+    if (home !== undefined || list === undefined) return home;
+    return (token !== "" && token === list.token) || this.given.every((n) => list.nodes.has(n)) ? list.cluster : undefined;
+  }
+
+  #serves(n: Node, home: string | undefined): boolean {
+    return this.#isUp(n) && (n.given || (home !== undefined && n.cluster === home));
+  }
+
+  #nextUp(home: string | undefined, avoid: Node | undefined): Node | undefined {
     for (let left = this.#all.length; left > 0; left--) {
       this.#turn = (this.#turn + 1) % this.#all.length;
       const n = this.#all[this.#turn]!;
-      if (n !== avoid && this.#isUp(n)) return n;
+      if (n !== avoid && this.#serves(n, home)) return n;
     }
     return undefined;
   }
@@ -130,7 +149,8 @@ export class Cluster {
     const { status, id } = await this.#get(n, "/readyz", "", PROBE_TIMEOUT);
     [n.probing, n.probed] = [false, performance.now()];
     const hiddenByBalancer = n.given && status > 0 && status < 500;
-    const ready = status === 200 && id !== undefined && id === this.#id;
+    const ready = status === 200 && id !== undefined;
+    n.cluster = id ?? n.cluster;
     n.setUp(ready || hiddenByBalancer || n.heard > began);
   }
 

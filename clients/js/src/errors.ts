@@ -4,7 +4,7 @@ import { LibsqlBatchError } from "@libsql/client/http";
 export type Outcome =
   /** It has committed nothing, and never will. */
   | "not_applied"
-  /** A script, or a statement with OR FAIL, committed changes before it failed. */
+  /** A script, a statement with OR FAIL, or the work of `retry` or `once` committed changes before it failed. */
   | "partly_applied"
   /** It is applied wholly or not at all, or may yet be. */
   | "unknown"
@@ -66,6 +66,11 @@ export class FlotillaError extends LibsqlBatchError {
   }
 }
 
+/** Gives an error that is "not_applied" the outcome of the work that it ends. */
+export function amend(error: FlotillaError, outcome: Outcome): void {
+  Object.assign(error, { outcome, retryable: false, message: error.message + consequences[outcome] });
+}
+
 /** Returns an error that the client has found by itself, before it sent anything. */
 export function refusal(code: string, message: string, statementIndex = -1): FlotillaError {
   return new FlotillaError({ code, message, outcome: "not_applied", retryable: false }, statementIndex);
@@ -81,6 +86,7 @@ const outcomes: Record<string, Outcome> = {
   OUTCOME_UNKNOWN: "unknown",
   IDEMPOTENCY_EXPIRED: "key_used",
   IDEMPOTENCY_MISMATCH: "key_used",
+  KEY_UNDONE: "key_used",
   KEY_COMMITTED: "key_committed",
 };
 

@@ -11,5 +11,6 @@ export type { Change, Commit, Fields } from "./changes.js";
 export { createClient, type Client } from "./client.js";
 export type { Config } from "./config.js";
 export { FlotillaError, type Outcome } from "./errors.js";
+export { bindPrisma } from "./prisma.js";
 export { once, retry, withKey } from "./retry.js";
 export type { Transaction } from "./transaction.js";

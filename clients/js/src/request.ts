@@ -21,7 +21,7 @@ export function stepOf(statement: Statement): Step {
 
 export const withoutRows = (s: Analysis): Step => withArgs(s, `,"want_rows":false`);
 
-const withArgs = ({ sql, verb, setting, reads, sets }: Analysis, args: string): Step => ({ sql, verb, setting, reads, sets, args });
+const withArgs = ({ sql, verb, setting, reads, sets, isBare }: Analysis, args: string): Step => ({ sql, verb, setting, reads, sets, isBare, args });
 
 /** Says when a request may be sent again. */
 export interface Kind {
@@ -51,6 +51,8 @@ export interface Request {
   key?: string | undefined;
   /** It ends its stream, after it has rolled back any transaction that a failed step has left open. */
   closes?: boolean;
+  /** The counters that no write on its stream has set, which a node then refuses to read. */
+  lacks?: number;
   /** The rows of its one step are streamed. */
   asCursor?: boolean;
   /** The query of a request that has no steps, and reads the change feed. */
@@ -68,14 +70,17 @@ export interface Reply {
   autocommit: boolean;
 }
 
+export const failed = (failure: Failure): Reply => ({ results: [], failure, autocommit: false });
+
 const stmt = (s: Step): string => `"stmt":{"sql":${JSON.stringify(s.sql)}${s.args}}`;
 const ROLL_BACK = `,{"condition":{"type":"not","cond":{"type":"is_autocommit"}},"stmt":{"sql":"ROLLBACK"}}`;
 
-export function encode({ kind, baton, steps, closes, asCursor }: Request): string {
+export function encode({ kind, baton, steps, closes, asCursor, lacks }: Request): string {
   const named = kind === kinds.begin ? `{"begin":"${randomUUID()}",` : "{"; // by which a node ends an attempt whose answer was lost
   const head = baton === undefined ? named : `${named}"baton":${JSON.stringify(baton)},`;
-  if (asCursor) return `${head}"batch":{"steps":[{${stmt(steps[0]!)}}]}}`;
-  const tail = closes ? `{"type":"get_autocommit"},{"type":"close"}]}` : `{"type":"get_autocommit"}]}`;
+  const end = lacks ? `,"lacks":${lacks}}` : "}";
+  if (asCursor) return `${head}"batch":{"steps":[{${stmt(steps[0]!)}}]}${end}`;
+  const tail = (closes ? `{"type":"get_autocommit"},{"type":"close"}]` : `{"type":"get_autocommit"}]`) + end;
   if (steps.length === 1) return `${head}"requests":[{"type":"execute",${stmt(steps[0]!)}},${tail}`;
   const all = steps.map((s, i) => (i === 0 ? `{${stmt(s)}}` : `{"condition":{"type":"ok","step":${i - 1}},${stmt(s)}}`));
   const rollBack = closes && steps.some((s) => s.verb === "begin") ? ROLL_BACK : "";

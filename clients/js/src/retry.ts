@@ -1,114 +1,90 @@
-// Running work again, and naming it. The client reports to the functions here through the async context, since a
-// library between them may hide errors, and has no way to pass a key.
-import { AsyncLocalStorage } from "node:async_hooks";
-import { setTimeout as sleep } from "node:timers/promises";
+// Running work again, and naming it.
+import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
 import { pause } from "./call.js";
 import { DEFAULT_TIMEOUT } from "./config.js";
-import { FlotillaError, refusal } from "./errors.js";
-import { fitsHeader } from "./http.js";
-
-/** One call of the function that `retry` was given. */
-export class Run {
-  lost = false;
-  committed = false;
-
-  constructor(readonly outer: Run | undefined) {}
-
-  noteCommit(): void {
-    this.committed = true;
-    this.outer?.noteCommit();
-  }
-}
-
-/** A caller's key. It names one piece of work, and a second would be taken for a repeat of the first. */
-export class Key {
-  /** A write or a transaction has it, or has committed with it. */
-  taken = false;
-  committed = false;
-  /** A transaction of an earlier call has committed with it. */
-  foundCommitted = false;
-  /** Its function has returned. What that left running is other work. */
-  ended = false;
-
-  constructor(readonly text: string, readonly ofOnce = false) {
-    if (typeof text !== "string" || text === "" || text.length > 255 || !fitsHeader(text)) {
-      throw refusal("SQLITE_MISUSE", "a key must have 1 to 255 printable ASCII characters, and no space at either end");
-    }
-  }
-}
-
-const context = new AsyncLocalStorage<{ run?: Run | undefined; key?: Key | undefined }>();
-
-export const currentRun = (): Run | undefined => context.getStore()?.run;
-
-/** Reports whether this is the work of `once`, which has yet to begin its transaction. */
-export function awaitsTransaction(): boolean {
-  const key = context.getStore()?.key;
-  return key !== undefined && key.ofOnce && !key.taken && !key.ended;
-}
-
-/** Returns the caller's key, if there is one. Whoever fails to commit with it gives it back. */
-export function takeKey(): Key | undefined {
-  const key = context.getStore()?.key;
-  if (key === undefined || key.ended) return undefined;
-  if (key.taken) throw refusal("SQLITE_MISUSE", "a key names one write, batch or transaction, and this is a second; put both in one");
-  key.taken = true;
-  return key;
-}
+import { currentRun, pending, within } from "./context.js";
+import { FlotillaError } from "./errors.js";
+import { Key } from "./key.js";
+import { hasPrisma } from "./prisma.js";
+import { correct, Run } from "./run.js";
+import { Transaction } from "./transaction.js";
 
 /**
- * Runs work that has a transaction, such as an ORM's, and runs it again if it fails after that transaction was
- * lost, unless anything in it may have committed. So it should change nothing outside the database.
- * No run starts later than `timeout` milliseconds after the first has failed.
+ * Runs work that has a transaction, such as an ORM's, and runs it again if that was lost, even if the work has caught the
+ * error. It does not if anything in the work may have committed. So that should change nothing outside the database.
+ * No run starts later than `timeout` milliseconds after the first has failed. The outcome of an error speaks for all of the work.
  */
 export async function retry<T>(work: () => PromiseLike<T>, timeout = DEFAULT_TIMEOUT): Promise<T> {
   let deadline: number | undefined;
   for (let failures = 1; ; failures++) {
+    if (hasPrisma) await nextTurn(); // so that it shares no queue with what its caller starts beside it
     const run = new Run(currentRun());
+    pending.runs.add(run);
     try {
-      // An ORM's query may start only when it is awaited, which must be within the context.
-      return await context.run({ ...context.getStore(), run }, async () => await work());
+      const result = await within({ run }, work);
+      if (run.unfinished !== undefined) throw new FlotillaError(run.unfinished);
+      return result;
     } catch (error) {
       deadline ??= performance.now() + timeout;
-      if (!run.lost || run.committed || performance.now() > deadline) throw error;
+      if (!(await run.mayStartOver()) || performance.now() > deadline) {
+        correct(error, run.outcome);
+        throw error;
+      }
+    } finally {
+      pending.runs.delete(run);
     }
     await sleep(pause(failures));
   }
 }
 
 async function under<T>(key: Key, work: () => PromiseLike<T>): Promise<T> {
+  if (hasPrisma) await nextTurn(); // likewise
+  pending.keys.add(key);
+  let result: T;
   try {
-    return await context.run({ ...context.getStore(), key }, async () => await work());
+    result = await within({ key }, work);
+    const { unspentAt } = key; // work that has changed nothing is done too
+    if (unspentAt !== undefined && key.isFree) await within({ key }, () => retry(() => Transaction.spendKey(unspentAt)));
+  } catch (error) {
+    await key.end(false);
+    if (key.sentTo !== undefined) correct(error, key.committed ? "partly_applied" : "unknown");
+    throw error;
   } finally {
-    key.ended = true;
+    pending.keys.delete(key);
   }
+  await key.end(true);
+  const { failure } = key; // which the work may have caught
+  if (failure?.outcome === "partly_applied" || failure?.outcome === "unknown") throw new FlotillaError(failure);
+  return result;
 }
 
 /**
  * Names the one write, batch or transaction of some work, which is then applied at most once within 24 hours,
  * whichever process repeats it. A write or a batch gets the result of the first, or the outcome "key_used" if its
- * SQL or arguments differ, or after ten minutes. A transaction gets "key_committed".
+ * SQL or arguments differ, or after ten minutes. A transaction gets "key_committed", and must begin within the work.
  */
 export async function withKey<T>(key: string, work: () => PromiseLike<T>): Promise<T> {
-  return under(new Key(key), work);
+  return under(new Key(key, false), work);
 }
 
 /**
  * Is `retry` for a transaction that has a name, such as the id of a request. Of all calls with one key within
  * 24 hours, by any process, at most one commits, and the others return false. So it is safe to call again after any
- * error, and after a crash.
+ * error, and after a crash. If the work commits and then writes again, that is refused, and this call and each repeat
+ * throw "partly_applied".
  */
 export async function once(name: string, work: () => PromiseLike<unknown>): Promise<boolean> {
   const key = new Key(name, true);
   try {
     await under(key, () => retry(work));
   } catch (error) {
-    const isOtherFailure = error instanceof FlotillaError && error.outcome !== "key_committed";
-    if (!key.foundCommitted || isOtherFailure) throw error;
+    if (key.failure?.outcome === "key_committed") return false;
+    // Prisma keeps only the text of an error.
+    const isHidden = !(error instanceof FlotillaError) && key.failure !== undefined && key.failure.outcome !== "not_applied";
+    throw isHidden ? new FlotillaError({ ...key.failure!, cause: error }) : error;
   }
-  if (!key.committed && !key.foundCommitted) {
-    const message = "the work of once() has returned before it had committed anything";
-    throw new FlotillaError({ code: "SQLITE_MISUSE", message, outcome: "unknown", retryable: false, key: name }); // it may have caught a doubt
-  }
-  return key.committed;
+  if (key.committed || key.failure?.outcome === "key_committed") return key.committed;
+  if (key.failure?.outcome === "key_used") throw new FlotillaError(key.failure);
+  const message = "the work of once() has returned before it had committed anything";
+  throw new FlotillaError({ code: "SQLITE_MISUSE", message, outcome: "unknown", retryable: false, key: name }); // it may have left its context
 }

@@ -7,6 +7,7 @@ export type Verb = "read" | "write" | "pragma" | "begin" | "commit" | "rollback"
 // The counters that SQLite keeps for a connection, as bits.
 const LAST_ROWID = 1;
 const CHANGES = 2;
+export const ALL_COUNTERS = LAST_ROWID | CHANGES;
 
 export interface Analysis {
   sql: string;
@@ -16,6 +17,8 @@ export interface Analysis {
   /** The counters that it takes from earlier statements, and those that it sets. */
   reads: number;
   sets: number;
+  /** It has nothing behind its first word but TRANSACTION. */
+  isBare?: boolean;
 }
 
 /** The PRAGMAs that last as long as a connection, with the values that they have on a new one. */
@@ -90,6 +93,7 @@ class Statement {
     const head = this.#head;
     const first = (head[0] === "with" ? this.#afterWith : head[0]) ?? "";
     const s: Analysis = { sql, verb: verbs.get(first) ?? "write", reads: this.#reads, sets: setBy.get(first) ?? 0 };
+    s.isBare = head.length === 1 || (head.length === 2 && head[1] === "transaction");
     if (s.verb === "rollback" && head.includes("to")) {
       s.verb = "savepoint";
     } else if (s.verb === "pragma") {
@@ -127,5 +131,6 @@ export function checkCounters(statements: Analysis[], set: number): number {
   return set;
 }
 
+export const isWrite = (s: Analysis): boolean => s.verb === "write";
 export const mayWrite = (s: Analysis): boolean => s.verb === "write" || s.verb === "pragma";
 export const beginsOrEnds = (s: Analysis): boolean => s.verb === "begin" || s.verb === "commit" || s.verb === "rollback";

@@ -1,13 +1,20 @@
-import type { InStatement, IntMode, ResultSet, Transaction as LibsqlTransaction } from "@libsql/client";
+import type { InStatement, ResultSet, Transaction as LibsqlTransaction } from "@libsql/client";
 import { call, type Database } from "./call.js";
+import { context, currentKey, currentRun } from "./context.js";
 import { FlotillaError, refusal, type Failure } from "./errors.js";
+import type { Key } from "./key.js";
 import { kinds, needsCursor, stepOf, withoutRows, type Reply, type Statement, type Step } from "./request.js";
-import { currentRun, type Key } from "./retry.js";
-import { beginsOrEnds, checkCounters, mayWrite, split } from "./sql.js";
-import { resultSet, type WireResult } from "./values.js";
+import { Run } from "./run.js";
+import { exceptForeignKeys, Settings } from "./settings.js";
+import { ALL_COUNTERS, beginsOrEnds, checkCounters, isWrite, mayWrite, split } from "./sql.js";
+import { resultSet, type Decoding, type WireResult } from "./values.js";
 
 // As long as a node lets an idle transaction keep a writer waiting.
 const ROLLBACK_TIMEOUT = 5000;
+
+const BEGIN_WRITE = stepOf("BEGIN IMMEDIATE");
+const BEGIN_READ = stepOf("BEGIN TRANSACTION READONLY");
+const [MARK, UNDO, UNMARK] = ["SAVEPOINT", "ROLLBACK TO", "RELEASE"].map((verb) => stepOf(`${verb} flotilla_call`)) as [Step, Step, Step];
 
 /**
  * A transaction that spans calls. A node cannot know of a step that never reached it, and would commit the rest.
@@ -15,14 +22,18 @@ const ROLLBACK_TIMEOUT = 5000;
  */
 export class Transaction implements LibsqlTransaction {
   readonly #database: Database;
-  readonly #intMode: IntMode | undefined;
-  readonly #key: Key | undefined;
+  readonly #decoding: Decoding;
+  readonly #settings: Settings;
   readonly #run = currentRun();
+  #key: Key | undefined;
+  /** The key that it began under and could not have, so that it may only read. */
+  #deniedKey: Key | undefined;
   /** Its BEGIN, while that waits to travel with the first statement. */
   #opener: Step | undefined;
   #baton: string | undefined;
-  /** It has something to commit. */
-  #wrote: boolean;
+  /** It has tried to write; it may have succeeded. */
+  #wrote = false;
+  #changed = false;
   #counters = 0;
   #closed = false;
   #committed = false;
@@ -31,16 +42,30 @@ export class Transaction implements LibsqlTransaction {
   /** A baton is good for one call, so each waits for the one before. */
   #queue: Promise<unknown> = Promise.resolve();
 
-  private constructor(database: Database, intMode: IntMode | undefined, opener: Step, baton: string | undefined, key: Key | undefined) {
-    [this.#database, this.#intMode, this.#opener, this.#baton, this.#key] = [database, intMode, opener, baton, key];
-    this.#wrote = key !== undefined;
+  private constructor(database: Database, decoding: Decoding, settings: Settings, opener: Step) {
+    [this.#database, this.#decoding, this.#settings, this.#opener] = [database, decoding, settings, opener];
   }
 
-  /** Sends nothing, unless there is a key, which is looked for under the write lock. @internal */
-  static async begin(database: Database, intMode: IntMode | undefined, opener: Step, baton?: string, key?: Key): Promise<Transaction> {
-    const tx = new Transaction(database, intMode, opener, baton, key);
-    if (key !== undefined) await tx.#advance([]);
+  /** Sends only the client's settings, unless there is a key, which is looked for under the write lock. @internal */
+  static async begin(database: Database, decoding: Decoding, settings: Settings, opener: Step): Promise<Transaction> {
+    const tx = new Transaction(database, decoding, settings, opener);
+    const steps = settings.steps();
+    if (steps.length > 0) {
+      const { baton, failure } = await call(database, { kind: kinds.read, steps });
+      if (failure !== undefined) throw tx.#lose(failure);
+      tx.#baton = baton;
+    }
+    const key = opener.sql === BEGIN_READ.sql ? undefined : currentKey();
+    if (key?.isFree) await tx.#beginWith(key);
+    else if (key !== undefined) [tx.#opener, tx.#deniedKey] = [BEGIN_READ, key]; // as when an ORM reads back what it has committed
     return tx;
+  }
+
+  /** Commits an empty transaction with the caller's key. @internal */
+  static async spendKey(database: Database): Promise<void> {
+    const tx = await Transaction.begin(database, { intMode: undefined }, new Settings(), BEGIN_WRITE);
+    tx.#wrote = tx.#changed = true;
+    await tx.commit();
   }
 
   get closed(): boolean {
@@ -50,15 +75,17 @@ export class Transaction implements LibsqlTransaction {
   async execute(statement: InStatement): Promise<ResultSet> {
     const step = stepOf(statement);
     const [result] = await this.#inTurn(() => this.#runAll([step], false));
-    return resultSet(result!, this.#intMode);
+    return resultSet(result!, this.#decoding);
   }
 
+  /** If one of the statements fails, the transaction keeps none of them. */
   async batch(statements: Statement[]): Promise<ResultSet[]> {
     const steps = statements.map(stepOf);
     const results = await this.#inTurn(() => this.#runAll(steps, true));
-    return results.map((result) => resultSet(result, this.#intMode));
+    return results.map((result) => resultSet(result, this.#decoding));
   }
 
+  /** Likewise. */
   async executeMultiple(script: string): Promise<void> {
     const steps = split(script).map(withoutRows);
     await this.#inTurn(() => this.#runAll(steps, false));
@@ -91,7 +118,7 @@ export class Transaction implements LibsqlTransaction {
 
   #checkOpen(index = -1): void {
     const f = this.#failure;
-    if (f !== undefined && (f.retryable || f.outcome === "unknown")) throw new FlotillaError(f);
+    if (f !== undefined && (f.retryable || f.outcome !== "not_applied")) throw new FlotillaError(f);
     if (this.#closed) throw refusal("TRANSACTION_CLOSED", `the transaction is closed${f ? `, after ${f.code}: ${f.message}` : ""}`, index);
   }
 
@@ -104,8 +131,9 @@ export class Transaction implements LibsqlTransaction {
       throw refusal("SQLITE_MISUSE", "no statement can follow the COMMIT of a transaction", isBatch ? end + 1 : -1);
     }
     this.#checkOpen();
+    if (end >= 0 && !steps[end]!.isBare) await this.#checkSyntax(steps[end]!, isBatch ? end : -1);
     const body = end < 0 ? steps : steps.slice(0, end);
-    const { results, failure } = body.length > 0 ? await this.#advance(body, isBatch) : { results: [] as WireResult[], failure: undefined };
+    const { results, failure } = body.length > 0 ? await this.#runWhole(body, isBatch) : { results: [] as WireResult[], failure: undefined };
     if (failure !== undefined) throw new FlotillaError(failure, isBatch ? results.length : -1);
     if (end < 0) return results;
     await (steps[end]!.verb === "commit" ? this.#commit() : this.#rollBack());
@@ -113,25 +141,77 @@ export class Transaction implements LibsqlTransaction {
     return [...results, { cols: [], rows: [], affected_row_count: 0, last_insert_rowid: null }];
   }
 
-  /** Throws if the transaction cannot go on. An error of the SQL usually leaves it open, and is in the reply. */
-  async #advance(steps: Step[], isBatch = false): Promise<Reply> {
-    checkCounters(steps, this.#counters);
-    this.#wrote ||= steps.some(mayWrite);
-    const opener = this.#opener;
-    let reply = await call(this.#database, opener === undefined
-      ? { kind: kinds.step, baton: this.#baton, steps }
-      : { kind: kinds.begin, baton: this.#baton, steps: [opener, ...steps], key: this.#key?.text });
-    if (opener !== undefined && reply.results.shift() !== undefined) this.#opener = undefined;
-    if (needsCursor(steps, reply) && this.#follow(reply)) reply = await this.#readLarge(steps);
-    if (reply.failure?.code === "SQLITE_ABORT") { // as a node answers once an error has rolled the transaction back
-      this.#follow(reply);
-      throw this.#lose({ ...reply.failure, code: "TRANSACTION_CLOSED", message: "an earlier error has rolled the transaction back" });
-    } else if (!this.#follow(reply)) {
-      const failure = reply.failure ?? { code: "SQLITE_MISUSE", message: "the transaction has ended", outcome: "not_applied", retryable: false };
-      throw this.#lose(failure, isBatch && failure.code.startsWith("SQL") ? reply.results.length : -1);
+  /** Has a node compile a text for which the client is going to send its own. */
+  async #checkSyntax({ sql }: Step, index: number): Promise<void> {
+    const { failure } = await call(this.#database, { kind: kinds.read, steps: [stepOf(`EXPLAIN ${sql}`)], closes: true });
+    if (failure !== undefined) throw new FlotillaError(failure, index);
+  }
+
+  async #beginWith(key: Key): Promise<void> {
+    [this.#opener, this.#key] = [BEGIN_WRITE, key];
+    key.take(this);
+    const answer = await this.#advance([]);
+    if (!("outcome" in answer)) return;
+    if (answer.outcome === "key_used") key.failure = answer;
+    throw this.#lose(answer.outcome === "key_committed" ? await key.noteFound(this.#database, answer) : answer);
+  }
+
+  /** Loses the transaction, unless its run and the caller's key allow a write. */
+  async #checkMayWrite(): Promise<void> {
+    const mayBeStrangers = this.#decoding.ofPrisma && !context.getStore()?.bound; // see prisma.ts
+    const given = mayBeStrangers ? undefined : currentKey();
+    const isForeign = given !== undefined && given.text !== this.#key?.text;
+    const denied = this.#deniedKey ?? (isForeign && given.sentTo !== undefined ? given : undefined);
+    let failure = this.#run?.refusal ?? (denied && (await denied.refuseWrite())) ?? this.#key?.failure;
+    if (failure === undefined && isForeign) {
+      const message = "this transaction began without the key; begin it within the work that the key names";
+      failure = { code: "SQLITE_MISUSE", message, outcome: "not_applied", retryable: false };
     }
-    this.#counters = checkCounters(steps.slice(0, reply.results.length), this.#counters);
-    return reply;
+    if (failure !== undefined) throw this.#lose(failure);
+  }
+
+  /** Throws if the transaction cannot go on. An error of the SQL usually leaves it open, with nothing of the steps, and is in the reply. */
+  async #runWhole(given: Step[], isBatch: boolean): Promise<Reply> {
+    checkCounters(given, this.#counters);
+    if (given.some(isWrite)) await this.#checkMayWrite();
+    const steps = Settings.withReadBacks(given.map(exceptForeignKeys));
+    const mayBeHalved = given.length > 1 && given.some(mayWrite);
+    const isMarked = mayBeHalved && !given.some((s) => s.verb === "savepoint");
+    this.#wrote ||= given.some(mayWrite);
+    const reply = await this.#advance(isMarked ? [MARK, ...steps, UNMARK] : steps);
+    const ran = "outcome" in reply ? reply.ran : reply.results;
+    const own = isMarked ? ran.slice(1, steps.length + 1) : ran;
+    const results = this.#settings.note(steps, own);
+    if ("outcome" in reply) throw this.#lose(reply, isBatch && reply.code.startsWith("SQL") ? results.length : -1);
+    this.#counters = checkCounters(given.slice(0, results.length), this.#counters);
+    this.#changed ||= this.#wrote && (reply.failure !== undefined || results.some((result, i) => mayHaveChanged(given[i]!, result)));
+    if (reply.failure === undefined || !mayBeHalved) return { ...reply, results };
+    const failure: Failure = { ...reply.failure, outcome: "not_applied" };
+    const undone = isMarked ? await this.#advance([UNDO, UNMARK]) : undefined;
+    if (undone === undefined || "outcome" in undone || undone.failure !== undefined) {
+      throw this.#lose(undone && "outcome" in undone ? undone : failure, isBatch ? results.length : -1);
+    }
+    return { ...reply, results, failure };
+  }
+
+  /** Returns a reply if the transaction can go on, and otherwise why not. */
+  async #advance(steps: Step[]): Promise<Reply | (Failure & { ran: WireResult[] })> {
+    const [opener, lacks] = [this.#opener, ALL_COUNTERS & ~this.#counters];
+    let reply = await call(this.#database, opener === undefined
+      ? { kind: kinds.step, baton: this.#baton, steps, lacks }
+      : { kind: kinds.begin, baton: this.#baton, steps: [opener, ...steps], lacks, key: this.#key?.text });
+    if (opener !== undefined && reply.results.shift() !== undefined) this.#opener = undefined;
+    const mayOnlyRead = this.#opener?.sql === BEGIN_WRITE.sql && reply.failure?.code === "SQLITE_READONLY";
+    if (mayOnlyRead && this.#key === undefined) { // a library asks for the lock in case
+      this.#opener = BEGIN_READ;
+      return this.#advance(steps);
+    }
+    if (needsCursor(steps, reply) && this.#follow(reply)) reply = await this.#readLarge(steps, lacks);
+    const [isOpen, { failure, results: ran }] = [this.#follow(reply), reply];
+    if (failure?.code === "SQLITE_ABORT") { // as a node answers once an error has rolled the transaction back
+      return { ...failure, code: "TRANSACTION_CLOSED", message: "an earlier error has rolled the transaction back", ran };
+    }
+    return isOpen ? reply : { code: "SQLITE_MISUSE", message: "the transaction has ended", outcome: "not_applied", retryable: false, ...failure, ran };
   }
 
   /** Takes the baton of a reply that leaves the transaction open, and reports whether it does. */
@@ -141,8 +221,8 @@ export class Transaction implements LibsqlTransaction {
     return open;
   }
 
-  async #readLarge(steps: Step[]): Promise<Reply> {
-    const reply = await call(this.#database, { kind: kinds.step, baton: this.#baton, steps, asCursor: true });
+  async #readLarge(steps: Step[], lacks: number): Promise<Reply> {
+    const reply = await call(this.#database, { kind: kinds.step, baton: this.#baton, steps, lacks, asCursor: true });
     if (reply.cursor === undefined) return reply;
     this.#follow(reply);
     const result = await reply.cursor.whole().catch((error: FlotillaError) => {
@@ -154,23 +234,30 @@ export class Transaction implements LibsqlTransaction {
   async #commit(): Promise<void> {
     if (this.#committed) return; // an error would say that it has not
     this.#checkOpen();
+    if (this.#key !== undefined && !this.#changed) { // an ORM may go on to the transaction that the key is meant for
+      [this.#key.unspentAt, this.#wrote] = [this.#database, false];
+    }
     this.#committed = !this.#wrote; // each of its reads has been confirmed, so it cannot fail any more
     if (this.#committed) return this.#rollBack();
+    await this.#checkMayWrite();
+    this.#checkOpen();
     this.#closed = true;
-    const { failure } = await call(this.#database, { kind: kinds.commit, baton: this.#baton, steps: [stepOf("COMMIT")] });
-    this.#committed = failure === undefined || failure.code === "TRANSACTION_COMMITTED";
-    if (this.#committed || failure?.outcome !== "not_applied") this.#run?.noteCommit();
-    if (!this.#committed) throw this.#lose(failure!);
-    if (this.#key !== undefined) this.#key.committed = true;
+    const send = async (): Promise<Reply> => {
+      const reply = await call(this.#database, { kind: kinds.commit, baton: this.#baton, steps: [stepOf("COMMIT")] });
+      return reply.failure?.code === "TRANSACTION_COMMITTED" ? { ...reply, failure: undefined } : reply;
+    };
+    const { failure } = await (this.#key?.commit(this.#database, this.#run, send) ?? Run.commit(this.#run, this, send));
+    this.#committed = failure === undefined;
+    if (failure !== undefined) throw this.#lose(failure);
   }
 
   /** The ROLLBACK only frees the lock sooner, so nobody waits for it. */
   #lose(cause: Failure, index = -1): FlotillaError {
     const message = cause.retryable ? `the transaction is lost, and may be started over: ${cause.message}` : cause.message;
-    [this.#closed, this.#failure] = [true, { ...cause, message, key: this.#key?.text }];
-    if (cause.retryable && this.#run !== undefined) this.#run.lost = true;
-    if (cause.outcome === "key_committed" && this.#key !== undefined) this.#key.foundCommitted = true;
-    if (cause.outcome === "unknown") this.#baton = undefined;
+    [this.#closed, this.#failure] = [true, { ...cause, message, key: this.#key?.text ?? cause.key }];
+    if (cause.retryable) this.#run?.noteLoss(this.#failure, this.#wrote);
+    if (!cause.code.startsWith("SQLITE_")) this.#key?.giveBack(this); // the work itself has not failed
+    if (cause.outcome === "unknown" && this.#deniedKey === undefined) this.#baton = undefined;
     void this.#letGo();
     return new FlotillaError(this.#failure, index);
   }
@@ -185,8 +272,10 @@ export class Transaction implements LibsqlTransaction {
   async #letGo(): Promise<void> {
     const baton = this.#opener === undefined ? this.#baton : undefined;
     this.#baton = undefined;
-    if (this.#key !== undefined) this.#key.taken = false;
+    this.#key?.giveBack(this, this.#wrote);
     if (baton === undefined) return;
     await call({ ...this.#database, timeout: ROLLBACK_TIMEOUT }, { kind: kinds.rollback, baton, steps: [stepOf("ROLLBACK")] });
   }
 }
+
+const mayHaveChanged = (step: Step, result: WireResult): boolean => (step.sets !== 0 ? result.rows_written !== 0 : mayWrite(step));

@@ -16,6 +16,8 @@ export interface WireResult {
   rows: WireRow[];
   affected_row_count: number;
   last_insert_rowid: string | null;
+  /** With those of triggers. */
+  rows_written?: number;
 }
 
 function encodeValue(value: InValue | object): string {
@@ -38,7 +40,7 @@ function encodeValue(value: InValue | object): string {
       if (isUint8Array(value)) {
         return `{"type":"blob","base64":"${Buffer.from(value.buffer, value.byteOffset, value.length).toString("base64")}"}`;
       }
-      return encodeValue(String(value));
+      throw new TypeError(`${Object.prototype.toString.call(value)} cannot be stored as it is; pass text, as from JSON.stringify(), or a Uint8Array`);
     default:
       throw new TypeError(`Unsupported type of value: ${typeof value}`);
   }
@@ -75,29 +77,58 @@ function decodeInteger(digits: string, intMode: IntMode | undefined): Value {
   return BigInt(digits);
 }
 
+const readsLength = new Set(["from", ...Object.getOwnPropertyNames(Array.prototype).filter((name) => !(name in Object))]);
+
+/** Drizzle slices a row as an array, and Kysely reads it by name. Only the caller tells which `length` is meant. */
+function isReadAsArray(getter: Function): boolean {
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  const trace: { stack?: NodeJS.CallSite[] } = {};
+  Object.assign(Error, { prepareStackTrace: (_: Error, sites: NodeJS.CallSite[]) => sites, stackTraceLimit: 1 });
+  Error.captureStackTrace(trace, getter);
+  const caller = trace.stack?.[0];
+  Object.assign(Error, { prepareStackTrace, stackTraceLimit });
+  return caller !== undefined && !caller.getFileName() && readsLength.has(caller.getFunctionName() ?? "");
+}
+
+function defineLengthColumn(row: Row, value: Value, count: number): void {
+  const get = (): Value => (isReadAsArray(get) ? count : value);
+  const set = (changed: Value): void => {
+    value = changed;
+  };
+  Object.defineProperty(row, "length", { get, set, enumerable: true });
+}
+
+/** How a client gives its rows. */
+export interface Decoding {
+  intMode: IntMode | undefined;
+  /** Prisma reads rows only by index, up to their `length`. */
+  ofPrisma?: boolean;
+}
+
 /** A row has its values by name, and unlisted by index too. The first column with a name gets it. */
-export function rowDecoder(cols: WireColumn[], intMode: IntMode | undefined): (wire: WireRow) => Row {
-  const taken = new Set(["length"]);
+export function rowDecoder(cols: WireColumn[], { intMode, ofPrisma }: Decoding): (wire: WireRow) => Row {
+  const taken = new Set(ofPrisma ? ["length"] : []);
   const names = cols.map(({ name }, i) => {
     const isEarlierIndex = name !== null && String(Number(name)) === name && Number(name) <= i;
     return name === null || isEarlierIndex || taken.has(name) ? undefined : (taken.add(name), name);
   });
-  const length = { value: cols.length };
+  const length = names.includes("length") ? undefined : { value: cols.length };
   return (wire) => {
-    const row = Object.defineProperty({}, "length", length) as Row;
+    const row = (length ? Object.defineProperty({}, "length", length) : {}) as Row;
     for (let i = 0; i < wire.length; i++) {
       const value = decodeValue(wire[i]!, intMode);
       const name = names[i];
       Object.defineProperty(row, i, { value });
       if (name === "__proto__") Object.defineProperty(row, name, { value, enumerable: true, configurable: true, writable: true });
+      else if (name === "length") defineLengthColumn(row, value, cols.length);
       else if (name !== undefined) row[name] = value;
     }
     return row;
   };
 }
 
-export function resultSet(wire: WireResult, intMode: IntMode | undefined): ResultSet {
-  const rows = wire.rows.length === 0 ? [] : wire.rows.map(rowDecoder(wire.cols, intMode));
+export function resultSet(wire: WireResult, decoding: Decoding): ResultSet {
+  const rows = wire.rows.length === 0 ? [] : wire.rows.map(rowDecoder(wire.cols, decoding));
   const rowid = wire.last_insert_rowid === null ? undefined : BigInt(wire.last_insert_rowid);
   return new ResultSetImpl(wire.cols.map((c) => c.name ?? ""), wire.cols.map((c) => c.decltype ?? ""), rows, wire.affected_row_count, rowid);
 }

@@ -9,7 +9,7 @@ import { drizzle } from "drizzle-orm/libsql";
 import { migrate } from "drizzle-orm/libsql/migrator";
 import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
 import { Kysely } from "kysely";
-import { createClient, FlotillaError, once, retry, withKey } from "../../../clients/js/dist/index.js";
+import { bindPrisma, createClient, FlotillaError, once, retry, withKey } from "../../../clients/js/dist/index.js";
 import * as cluster from "./cluster.js";
 
 /** @param {object} options */
@@ -49,7 +49,7 @@ test("values come back as they went in", async () => {
   }
   const { rows } = await db.execute('SELECT :a AS a, 2 AS a, 3 AS "__proto__", 4 AS length, 5 AS "0"', { a: bytes });
   assert.deepEqual(Array.from(rows[0]), [bytes.slice().buffer, 2, 3, 4, 5]);
-  assert.deepEqual(Object.keys(rows[0]), ["a", "__proto__"]);
+  assert.deepEqual(Object.keys(rows[0]), ["a", "__proto__", "length"]);
   const ofAnotherRealm = runInNewContext("[new Uint8Array(1), new ArrayBuffer(1), new Date(5)]"); // as under Jest
   assert.deepEqual(Array.from((await db.execute("SELECT ?, ?, ?", ofAnotherRealm)).rows[0]), [new ArrayBuffer(1), new ArrayBuffer(1), 5]);
   for (const bad of [NaN, "\uD83D", 2n ** 63n, undefined, new Date(NaN)]) await assert.rejects(db.execute("INSERT INTO t VALUES (?)", [bad]));
@@ -130,7 +130,7 @@ test("nothing commits after a step without an answer, even if its error is caugh
     await tx.execute(insert);
     await tx.commit();
   });
-  await assert.rejects(afterAWrite, { retryable: true }); // and yet it does not run again
+  await assert.rejects(afterAWrite, { retryable: false, outcome: "partly_applied" });
   assert.equal(await stored(), "1");
 });
 
@@ -203,7 +203,8 @@ test("Drizzle, Kysely and Prisma post through a failover, and see no error", asy
   const drizzled = drizzle(db);
   await migrate(drizzled, { migrationsFolder: "drizzle" });
   const kysely = new Kysely({ dialect: new LibsqlDialect({ client: db }) });
-  const prisma = new PrismaClient({ adapter: Object.assign(new PrismaLibSql(config), { createClient }), transactionOptions: { maxWait: 60_000, timeout: 60_000 } });
+  const adapter = Object.assign(new PrismaLibSql(config), { createClient });
+  const prisma = bindPrisma(new PrismaClient({ adapter, transactionOptions: { maxWait: 60_000, timeout: 60_000 } }));
   t.after(() => prisma.$disconnect());
   /** @param {string} ref */
   const both = (ref) => [1, -1].map((amount) => ({ ref, amount }));
