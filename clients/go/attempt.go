@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -46,9 +48,10 @@ type attempt struct {
 	connecting  atomic.Bool
 	toldOfStall bool // guarded by nodes.mu
 
-	reply  *reply
-	leader string // as the reply names it
-	id     string // under which its node has logged it, if it has
+	reply   *reply
+	leader  string // as the reply names it
+	cluster string // likewise, unless it is of release 0.2
+	id      string // under which its node has logged it, if it has
 
 	err         *Error
 	unsent      bool // it had no connection
@@ -56,17 +59,23 @@ type attempt struct {
 	interrupted bool // its call or its caller has ended it
 }
 
-var errSilent = errors.New("the node has gone silent, or has lost its cluster")
+var (
+	errSilent      = errors.New("the node has gone silent, or has lost its cluster")
+	errOtherAnswer = errors.New("the answer is that of another request")
+)
+
+// echoHeader ties an answer to its request. A node of release 0.2 does not repeat it.
+const echoHeader = "Flotilla-Echo"
 
 // try runs on the attempt's own goroutine, and reads only what the call never changes.
 func (c *call) try(a *attempt) {
-	c.client.nodes.beginWatching(a)
+	cluster := c.client.nodes.beginWatching(a)
 	served := make(chan struct{})
 	serve := sync.OnceFunc(func() { close(served) })
 	err := c.exchange(httptrace.WithClientTrace(context.WithValue(a.ctx, servedKey{}, served), &httptrace.ClientTrace{
 		GetConn: func(string) { a.connecting.Store(true) },
 		GotConn: func(httptrace.GotConnInfo) { a.connecting.Store(false); serve() },
-	}), a)
+	}), a, cluster)
 	serve()
 	c.client.nodes.endWatching(a)
 	if err != nil {
@@ -82,8 +91,8 @@ func (c *call) try(a *attempt) {
 	}
 }
 
-// exchange fills in the attempt, unless it gets no whole answer.
-func (c *call) exchange(ctx context.Context, a *attempt) error {
+// exchange fills in the attempt, unless it gets no whole answer. cluster is that of its database.
+func (c *call) exchange(ctx context.Context, a *attempt, cluster string) error {
 	url, method := a.node.url+"/db/"+c.name+c.path(), http.MethodPost
 	if c.readsFeed != "" {
 		method = http.MethodGet
@@ -93,12 +102,24 @@ func (c *call) exchange(ctx context.Context, a *attempt) error {
 		return err
 	}
 	request.Header = c.header.Clone()
+	echo := strconv.FormatUint(rand.Uint64(), 36)
+	request.Header[echoHeader] = []string{echo}
+	if !a.node.given {
+		request.Header[clusterHeader] = []string{cluster}
+	}
 	request.GetBody = nil // with which Go would repeat a request that has a key, and hide the doubt
 	response, err := c.client.nodes.http.RoundTrip(request)
 	if err != nil {
 		return err
 	}
-	a.leader, a.id = response.Header.Get("Flotilla-Leader"), response.Header.Get("X-Request-Id")
+	if got := response.Header.Get(echoHeader); got != "" && got != echo {
+		response.Body.Close()
+		return errOtherAnswer
+	} else if response.StatusCode == http.StatusMisdirectedRequest && !a.node.given {
+		a.err = &Error{Outcome: ErrNotApplied, Retryable: true, Message: a.node.url + " has passed to another cluster"}
+		return response.Body.Close()
+	}
+	a.leader, a.cluster, a.id = response.Header.Get("Flotilla-Leader"), response.Header.Get(clusterHeader), response.Header.Get("X-Request-Id")
 	if response.StatusCode != http.StatusOK || !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
 		defer response.Body.Close()
 		a.takeRefusal(response)

@@ -81,7 +81,7 @@ func (d *database) call(ctx context.Context, r request) (*reply, *Error) {
 		err = ctx.Err()
 	}
 	if err != nil {
-		return nil, &Error{Outcome: ErrNotApplied, Message: err.Error(), Key: r.key, cause: err}
+		return nil, stillInDoubt(&Error{Outcome: ErrNotApplied, Message: err.Error(), Key: r.key, cause: err}, r)
 	}
 	c := &call{
 		database: d, request: r, body: r.encode(), header: newHeader(token), token: token,
@@ -135,7 +135,7 @@ func (c *call) run(ctx context.Context) (*reply, *Error) {
 			next = time.After(scoutPatience)
 			return
 		}
-		n := c.client.nodes.pick(c.leader.Load(), c.failedNode())
+		n := c.client.nodes.pick(c.database, c.token, c.failedNode())
 		if patience == 0 {
 			patience = c.patienceAt(n)
 		} else if len(c.running) > 0 {
@@ -238,9 +238,9 @@ func (c *call) note(a *attempt) *reply {
 			a.err.RequestID = a.id
 		}
 		definite := c.isDefinite(a.reply)
-		if c.noteLeader(c.client.nodes.noteAnswer(a.node, definite, a.leader), definite); definite {
+		if c.noteLeader(c.client.nodes.noteAnswer(a, definite), definite); definite {
 			c.served.Store(true)
-			c.client.nodes.refreshList(a.node, c.name, c.token)
+			c.client.nodes.refreshList(a.node, c.database, c.token)
 			return a.reply
 		}
 	}

@@ -79,8 +79,8 @@ type feedPage struct {
 	On      bool
 }
 
-// feedWait is less than any patience with a read.
-const feedWait = "4s"
+// maxFeedWait is less than any patience with a read.
+const maxFeedWait = 4 * time.Second
 
 // decodePage has no limit, since one commit can be far larger than any result.
 func decodePage(body io.Reader) (*reply, error) {
@@ -98,8 +98,9 @@ func (c *Client) Changes(ctx context.Context, name, after string) iter.Seq2[Comm
 	return func(yield func(Commit, error) bool) {
 		d := &database{client: c, name: name}
 		_, err := d.Connect(ctx) // which checks the name
+		wait := min(maxFeedWait, c.config.Timeout/3).Round(time.Millisecond)
 		for cursor := after; err == nil; {
-			reply, failure := d.call(ctx, request{kind: kindRead, readsFeed: url.Values{"after": {cursor}, "wait": {feedWait}}.Encode()})
+			reply, failure := d.call(ctx, request{kind: kindRead, readsFeed: url.Values{"after": {cursor}, "wait": {wait.String()}}.Encode()})
 			if err = failure.orNil(); err == nil && cursor == "" && !reply.page.On {
 				err = fmt.Errorf("flotilla: the change feed of %s is off", name)
 			} else if err == nil {

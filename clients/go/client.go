@@ -136,6 +136,7 @@ type database struct {
 	served  atomic.Bool                   // some call has had its answer
 	scout   atomic.Pointer[chan struct{}] // see scout.go
 	lockers line
+	home    string // its cluster, as the last answer at a given address named it; guarded by nodes.mu
 }
 
 var databaseName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)

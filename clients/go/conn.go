@@ -28,7 +28,7 @@ func (c *conn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx
 	if err := c.begin(ctx, opener); err != nil {
 		return nil, err
 	}
-	c.tx.ofTx = ctx
+	c.ofTx = ctx
 	return sqlTx{c, ctx}, nil
 }
 
@@ -41,7 +41,7 @@ type sqlTx struct {
 }
 
 func (t sqlTx) Commit() error {
-	if t.conn.tx == nil {
+	if t.conn.ofTx = nil; t.conn.tx == nil {
 		err := refuse("SQLITE_ERROR", "cannot commit: a statement of the transaction has ended it")
 		err.Outcome = ErrOutcomeUnknown
 		return err
@@ -51,7 +51,10 @@ func (t sqlTx) Commit() error {
 	return err.orNil()
 }
 
-func (t sqlTx) Rollback() error { return t.conn.rollback(t.ctx).orNil() }
+func (t sqlTx) Rollback() error {
+	t.conn.ofTx = nil
+	return t.conn.rollback(t.ctx).orNil()
+}
 
 // IsValid is called as the connection goes back to its pool, whose next user must find no transaction.
 func (c *conn) IsValid() bool {
@@ -137,7 +140,7 @@ func (p prepared) run(ctx context.Context, args []driver.NamedValue, wantRows bo
 		return nil, err
 	}
 	outside := p.conn.tx == nil
-	reply, err := p.conn.run(p.conn.tx.bound(ctx), steps)
+	reply, err := p.conn.run(p.conn.bound(ctx), steps)
 	if began := err == nil && outside && p.conn.tx != nil; began && (p.ofPool || calledThrough("(*DB)")) {
 		reply.close()
 		return nil, partly(misuse("a sql.DB keeps no transaction open between calls, so this one was rolled back; "+

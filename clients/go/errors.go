@@ -13,12 +13,13 @@ import (
 var (
 	// ErrNotApplied says that the call has committed nothing, and never will.
 	ErrNotApplied = errors.New("nothing was committed")
-	// ErrPartlyApplied says that a script, or a statement with OR FAIL, committed changes before it failed.
+	// ErrPartlyApplied says that a script, a statement with OR FAIL, or the work of [Retry] or of a key committed changes
+	// before it failed.
 	ErrPartlyApplied = errors.New("what it changed before the error is committed")
 	// ErrOutcomeUnknown says that the write or the transaction is applied wholly or not at all, or may yet be.
 	ErrOutcomeUnknown = errors.New("it may have been applied")
 	// ErrKeyUsed says that an earlier attempt with the key has run, and that its result cannot be had:
-	// it is too old, or that attempt was another request. Look in the database for what it did.
+	// it is too old, a restore has undone it, or that attempt was another request. Look in the database for what it did.
 	ErrKeyUsed = errors.New("an earlier call with its key has run")
 	// ErrKeyCommitted says that no transaction was begun, because one with its key has committed.
 	ErrKeyCommitted = errors.New("a transaction with its key has committed")
@@ -67,6 +68,23 @@ func (e *Error) orNil() error {
 	return e
 }
 
+// clone keeps a caller from changing an error that the driver goes by. e may be nil.
+func (e *Error) clone() *Error {
+	if e == nil {
+		return nil
+	}
+	copied := *e
+	return &copied
+}
+
+// failureOf returns why a call or one of its steps has failed, if one has.
+func failureOf(r *reply, err *Error) *Error {
+	if err == nil {
+		return r.err
+	}
+	return err
+}
+
 // needsUpgrade reports whether a cluster before version 4 has refused a key. e may be nil.
 func (e *Error) needsUpgrade() bool {
 	return e != nil && e.status == http.StatusBadRequest && strings.Contains(e.Message, "opens and closes its own stream")
@@ -76,6 +94,7 @@ func (e *Error) needsUpgrade() bool {
 const (
 	codeTooLarge  = "RESPONSE_TOO_LARGE"
 	codeCommitted = "TRANSACTION_COMMITTED"
+	codeKeyUndone = "KEY_UNDONE"
 )
 
 // refuse returns an error that the client has found by itself, under the code that a node would give it.
@@ -97,7 +116,7 @@ func answered(from *hrana.Error) *Error {
 		e.Outcome, e.Code = ErrOutcomeUnknown, hrana.CodeSuspended
 	case from.Code == hrana.CodeOutcomeUnknown:
 		e.Outcome, e.Retryable = ErrOutcomeUnknown, true
-	case from.Code == hrana.CodeKeyExpired, from.Code == hrana.CodeKeyMismatch:
+	case from.Code == hrana.CodeKeyExpired, from.Code == hrana.CodeKeyMismatch, from.Code == codeKeyUndone:
 		e.Outcome = ErrKeyUsed
 	case from.Code == hrana.CodeKeyCommitted:
 		e.Outcome = ErrKeyCommitted

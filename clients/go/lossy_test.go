@@ -341,7 +341,7 @@ func TestRetryNeverRepeatsWhatHasCommitted(t *testing.T) {
 			l.failOver()
 			return tx.Commit()
 		})
-		if e, _ := errors.AsType[*Error](err); e == nil || !e.Retryable || l.rows["alone"] != 1 || l.rows["xa"] != 0 {
+		if e, _ := errors.AsType[*Error](err); e == nil || e.Retryable || e.Outcome != ErrPartlyApplied || l.rows["alone"] != 1 || l.rows["xa"] != 0 {
 			t.Errorf("%v, and the rows are %v", err, l.rows)
 		}
 	})

@@ -1,6 +1,7 @@
 package flotilla
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -45,6 +46,7 @@ type node struct {
 	heard     time.Time // when it last gave a result
 	probed    time.Time // when the last probe ended
 	probing   bool
+	cluster   string                // as the last probe has found it
 	suspected time.Time             // when the probe began, if that is for silence
 	failed    bool                  // it is down since a call got no answer, and not merely unproven
 	attempts  map[*attempt]struct{} // under way; nil unless it is being watched
@@ -57,6 +59,7 @@ func (n *node) isStalled() bool {
 // nodes knows where the cluster is, and which addresses work from here. An address that the
 // cluster has named is down until a probe has found that cluster there. So a call never waits for
 // one that a firewall hides, nor goes to a stranger that has the same address on this side of a tunnel.
+// A balancer may have several clusters behind it, so a database goes to such an address only once it is known to be in that cluster.
 type nodes struct {
 	http     http.RoundTripper
 	scheme   string // of all, so that no token goes from TLS to plain HTTP
@@ -70,7 +73,13 @@ type nodes struct {
 	byHost   map[string]*node
 	turn     int
 	nextList time.Time
-	cluster  string // as its list has named it
+	list     list
+}
+
+// A list has the nodes of a cluster, and the token that it has named them for.
+type list struct {
+	cluster, token string
+	nodes          map[*node]bool
 }
 
 func newNodes(urls []string, discover bool, transport http.RoundTripper) (*nodes, error) {
@@ -96,29 +105,47 @@ func newNodes(urls []string, discover bool, transport http.RoundTripper) (*nodes
 }
 
 // pick returns the leader, or else the next node that is up, or else the next that was given.
-// It passes over avoid if it can. Both may be nil.
-func (s *nodes) pick(leader, avoid *node) *node {
+// It passes over avoid, which may be nil, if it can.
+func (s *nodes) pick(d *database, token string, avoid *node) *node {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if leader != nil && leader != avoid && s.isUp(leader) && !leader.isStalled() {
+	leader, home := d.leader.Load(), s.homeOf(d, token)
+	if leader != nil && leader != avoid && s.serves(leader, home) && !leader.isStalled() {
 		return leader
 	}
-	if n := s.nextUp(avoid); n != nil {
+	if n := s.nextUp(home, avoid); n != nil {
 		return n
 	}
 	for _, n := range []*node{leader, avoid} {
-		if n != nil && s.isUp(n) {
+		if n != nil && s.serves(n, home) {
 			return n
 		}
 	}
 	return s.given[(slices.Index(s.given, avoid)+1)%len(s.given)]
 }
 
+// homeOf needs mu. A database that has had no answer is in the listed cluster if no balancer is given, or if that has taken its token.
+func (s *nodes) homeOf(d *database, token string) string {
+	if d.home != "" {
+		return d.home
+	}
+	mayBeBalancer := func(n *node) bool { return !s.list.nodes[n] }
+	if token != "" && token == s.list.token || !slices.ContainsFunc(s.given, mayBeBalancer) {
+		return s.list.cluster
+	}
+	return ""
+}
+
+// serves needs mu.
+func (s *nodes) serves(n *node, home string) bool {
+	return s.isUp(n) && (n.given || home != "" && n.cluster == home)
+}
+
 // nextUp needs mu.
-func (s *nodes) nextUp(avoid *node) *node {
+func (s *nodes) nextUp(home string, avoid *node) *node {
 	for range s.all {
 		s.turn = (s.turn + 1) % len(s.all)
-		if n := s.all[s.turn]; n != avoid && s.isUp(n) && !n.isStalled() {
+		if n := s.all[s.turn]; n != avoid && s.serves(n, home) && !n.isStalled() {
 			return n
 		}
 	}
@@ -149,7 +176,8 @@ func (s *nodes) probe(n *node) {
 	wasSilent := !n.suspected.IsZero()
 	n.probing, n.probed, n.suspected = false, time.Now(), time.Time{}
 	hiddenByBalancer := n.given && status > 0 && status < http.StatusInternalServerError
-	ready := status == http.StatusOK && cluster != "" && cluster == s.cluster
+	ready := status == http.StatusOK && cluster != ""
+	n.cluster = cmp.Or(cluster, n.cluster)
 	n.setUp(ready || hiddenByBalancer || n.heard.After(began))
 	n.failed = n.failed || wasSilent && !n.downSince.IsZero()
 }
@@ -175,9 +203,10 @@ func (s *nodes) hasFailed(n *node) bool {
 	return !s.isUp(n) && n.failed || n.isStalled()
 }
 
-// noteAnswer returns the node at leader, a HOST:PORT, or nil if that is not to be used. served
-// says that n gave a result, which one that is cut off from its peers cannot.
-func (s *nodes) noteAnswer(n *node, served bool, leader string) *node {
+// noteAnswer returns the node that an answer names as the leader, or nil if that is not to be used. served
+// says that it is a result, which a node that is cut off from its peers cannot give.
+func (s *nodes) noteAnswer(a *attempt, served bool) *node {
+	n := a.node
 	s.reached.Store(true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -185,7 +214,14 @@ func (s *nodes) noteAnswer(n *node, served bool, leader string) *node {
 		n.heard = time.Now()
 		n.setUp(true)
 	}
-	return s.named(n, leader)
+	leader, cluster := s.named(n, a.leader), a.cluster
+	if cluster == "" && leader != nil && s.list.nodes[leader] { // a node of release 0.2 names none
+		cluster = s.list.cluster
+	}
+	if cluster != "" && n.given {
+		a.call.home = cluster
+	}
+	return leader
 }
 
 // named needs mu. A far node's loopback address is not this machine's.
@@ -209,7 +245,7 @@ func isLocal(n *node) bool {
 
 // refreshList asks a node for the others now and then, in the background, so that one address is
 // enough to outlive its node.
-func (s *nodes) refreshList(from *node, database, token string) {
+func (s *nodes) refreshList(from *node, d *database, token string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.discover || time.Now().Before(s.nextList) {
@@ -217,19 +253,20 @@ func (s *nodes) refreshList(from *node, database, token string) {
 	}
 	s.nextList = time.Now().Add(listRetry)
 	go func() {
-		var list struct{ Nodes []string }
-		status, cluster, body := s.get(from.url+"/db/"+database+"/nodes", token, listRetry)
-		if status == http.StatusOK && json.Unmarshal(body, &list) == nil {
-			s.setList(from, cluster, list.Nodes)
+		var named struct{ Nodes []string }
+		status, cluster, body := s.get(from.url+"/db/"+d.name+"/nodes", token, listRetry)
+		if status == http.StatusOK && json.Unmarshal(body, &named) == nil {
+			s.setList(from, d, list{cluster: cluster, token: token}, named.Nodes)
 		}
 	}()
 }
 
-func (s *nodes) setList(from *node, cluster string, hosts []string) {
+func (s *nodes) setList(from *node, d *database, l list, hosts []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cluster, s.nextList = cluster, time.Now().Add(listLife)
 	listed := map[*node]bool{}
+	l.nodes, d.home = listed, cmp.Or(l.cluster, d.home)
+	s.list, s.nextList = l, time.Now().Add(listLife)
 	for _, host := range hosts {
 		listed[s.named(from, host)] = true
 	}

@@ -14,6 +14,7 @@ type step struct {
 	verb     verb
 	args     []hrana.Value
 	wantRows bool
+	hasMore  bool   // see [statement]
 	isScript bool   // it is sent as it is, alone, and has no result
 	setting  string // the one of streamSettings that it sets, if any
 	// readsSetting names the PRAGMA whose value it reads for the client itself. See [conn.settings].
@@ -33,6 +34,8 @@ type request struct {
 	asCursor bool
 	// closes ends the stream, which a key needs before cluster version 4.
 	closes bool
+	// lacks are the counters that are out of date on its stream, which a node then refuses to read.
+	lacks counters
 	// inDoubt says that an earlier request with its key may have been applied.
 	inDoubt bool
 	// readsFeed is the query of a request that has no steps, and reads the change feed.
@@ -85,7 +88,7 @@ func (r *request) encode() []byte {
 	}
 	switch {
 	case r.asCursor:
-		return append(r.appendBatch(b), "}\n"...)
+		return r.appendEnd(r.appendBatch(b))
 	case r.steps[0].isScript:
 		b = hrana.AppendString(append(b, `"requests":[{"type":"sequence","sql":`...), r.steps[0].sql)
 	case r.isBatch():
@@ -97,7 +100,14 @@ func (r *request) encode() []byte {
 	if r.closes {
 		b = append(b, `,{"type":"close"}`...)
 	}
-	return append(b, "]}\n"...)
+	return r.appendEnd(append(b, ']'))
+}
+
+func (r *request) appendEnd(b []byte) []byte {
+	if r.lacks != 0 {
+		b = strconv.AppendInt(append(b, `,"lacks":`...), int64(r.lacks), 10)
+	}
+	return append(b, "}\n"...)
 }
 
 func (r *request) appendBatch(b []byte) []byte {

@@ -17,6 +17,7 @@ const (
 	verbWrite verb = iota // or anything else that is not known to be harmless
 	verbRead
 	verbPragma
+	verbRollbackTo
 	verbBegin
 	verbCommit
 	verbRollback
@@ -48,6 +49,7 @@ type statement struct {
 	verb       verb
 	parameters []string // in SQLite's order, each with its prefix; "" for one without a name
 	setting    string   // the one of streamSettings that it sets, if any
+	hasMore    bool     // than TRANSACTION behind its first word
 	// reads are the counters that it takes from earlier statements.
 	reads, sets counters
 }
@@ -129,11 +131,12 @@ func cutStatement(script string) (s statement, rest string) {
 	}
 	s.sql, s.verb = script[:len(script)-len(rest)], verbs[head[0]]
 	s.sets = setBy[cmp.Or(withVerb, head[0])]
+	s.hasMore = len(head) > 2 || len(head) == 2 && head[1] != "transaction"
 	switch {
 	case head[0] == "with" && verbs[withVerb] == verbRead:
 		s.verb = verbRead
 	case s.verb == verbRollback && slices.Contains(head, "to"):
-		s.verb = verbWrite // it stays within its transaction
+		s.verb = verbRollbackTo
 	case s.verb == verbPragma:
 		name, sets := settingOf(head[1:])
 		if name != "" {

@@ -46,7 +46,7 @@ func TestOnlyWhatCannotWriteCountsAsARead(t *testing.T) {
 		"WITH a(x) AS (SELECT 1), b AS (VALUES (2)) SELECT replace()": verbRead,
 		"WITH a(x) AS MATERIALIZED (SELECT 1) INSERT INTO t SELECT 1": verbWrite,
 		"with a as (select ')' ) delete from t":                       verbWrite,
-		"ROLLBACK TRANSACTION TO SAVEPOINT a":                         verbWrite,
+		"ROLLBACK TRANSACTION TO SAVEPOINT a":                         verbRollbackTo,
 		"rollback":                                                    verbRollback,
 		"\uFEFFEnd":                                                   verbCommit,
 		"selected":                                                    verbWrite,

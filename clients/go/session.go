@@ -127,7 +127,7 @@ func (s *Session) Failure() error {
 	if s.conn.tx == nil {
 		return nil
 	}
-	return s.conn.tx.err.orNil()
+	return s.conn.tx.err.clone().orNil()
 }
 
 // Close rolls back the open transaction, if any.

@@ -24,6 +24,8 @@ type conn struct {
 	unsettled bool
 	lacks     counters     // that a write on another stream has set since
 	tx        *transaction // nil outside one
+	// ofTx is the context of its sql.Tx, or nil if statements control its transactions.
+	ofTx context.Context
 	// isSession says that it would rather do without a key than without its stream, or the rows of a write.
 	isSession bool
 }
@@ -33,10 +35,10 @@ func (c *conn) run(ctx context.Context, steps []step) (*reply, *Error) {
 	if len(steps) > 0 && c.tx == nil && standsAlone(steps) {
 		return c.runAlone(ctx, steps)
 	}
-	if key, _ := keyOf(ctx); key != "" && c.tx == nil && len(steps) > 1 {
+	if key, _ := keyOf(ctx); key != nil && c.tx == nil && len(steps) > 1 {
 		return nil, misuse("a script with a key must end its transactions, and begin them with BEGIN")
 	}
-	all, whole := new(reply), len(steps)
+	all, whole, halved := new(reply), len(steps), false
 	for len(steps) > 0 {
 		n := slices.IndexFunc(steps, func(s step) bool { return s.verb.controls() })
 		if n < 0 {
@@ -45,8 +47,12 @@ func (c *conn) run(ctx context.Context, steps []step) (*reply, *Error) {
 		part, before := steps[:max(n, 1)], c.tx
 		r, err := c.runPart(ctx, part)
 		if err != nil {
+			if halved && c.tx != nil { // a later COMMIT would store what is called not applied
+				c.lose(c.tx, refuse("SQLITE_ABORT", "a script has failed within the transaction, so roll that back: %s", err.Message))
+			}
 			return nil, partly(err, all.committed)
 		}
+		halved = c.tx != nil && (halved || !onlyReads(part))
 		if r != nil {
 			if r.cursor != nil && len(part) < whole {
 				r.close()
@@ -73,9 +79,14 @@ func partly(err *Error, committed bool) *Error {
 // runPart runs one statement that controls transactions, or any number of others. It has no reply
 // if it has sent nothing, or only a ROLLBACK.
 func (c *conn) runPart(ctx context.Context, steps []step) (*reply, *Error) {
+	if ends := steps[0].verb == verbCommit || steps[0].verb == verbRollback; ends && steps[0].hasMore {
+		if err := c.checkSyntax(ctx, steps[0]); err != nil {
+			return nil, err
+		}
+	}
 	switch v := steps[0].verb; {
-	case v == verbBegin && c.tx != nil && c.tx.forbidsBegin():
-		return nil, cmp.Or(c.tx.err, errNested())
+	case v == verbBegin && c.tx != nil && c.forbidsBegin():
+		return nil, cmp.Or(c.tx.err.clone(), errNested())
 	case v == verbBegin && (c.tx == nil || c.tx.err != nil), v == verbSavepoint && c.tx == nil:
 		return nil, c.begin(ctx, steps[0])
 	case c.tx == nil && v.controls():
@@ -87,7 +98,12 @@ func (c *conn) runPart(ctx context.Context, steps []step) (*reply, *Error) {
 	case v == verbCommit, v == verbRelease && c.tx.opener.verb == verbSavepoint:
 		return c.commit(ctx, steps[0])
 	}
-	return c.runInside(ctx, steps)
+	return c.runWhole(ctx, steps)
+}
+
+// checkSyntax has a node compile a text for which the client may send its own, or none.
+func (d *database) checkSyntax(ctx context.Context, s step) *Error {
+	return failureOf(d.call(ctx, request{kind: kindRead, steps: []step{{sql: "EXPLAIN " + s.sql, verb: verbRead}}, closes: true}))
 }
 
 // standsAlone reports whether steps that start outside a transaction surely end outside one too.
@@ -110,6 +126,10 @@ func onlyReads(steps []step) bool {
 	return !slices.ContainsFunc(steps, func(s step) bool { return s.verb == verbWrite || s.verb == verbPragma })
 }
 
+func writes(steps []step) bool {
+	return slices.ContainsFunc(steps, func(s step) bool { return s.verb == verbWrite })
+}
+
 // runAlone makes one call outside a transaction, with a key if it may write.
 func (c *conn) runAlone(ctx context.Context, steps []step) (*reply, *Error) {
 	r := request{kind: kindRead, steps: steps}
@@ -117,17 +137,35 @@ func (c *conn) runAlone(ctx context.Context, steps []step) (*reply, *Error) {
 	if !onlyReads(steps) {
 		r.kind, r.key = kindWrite, rand.Text()
 	}
-	if slices.ContainsFunc(steps, func(s step) bool { return s.verb == verbWrite }) {
-		key, err := keyOf(ctx)
-		if err != nil {
-			return nil, err
-		}
-		runOf(ctx).noteCommit()
-		if key != "" {
-			r.key = key
-			return c.runOnNewStream(ctx, r)
-		}
+	if !writes(steps) {
+		return c.runHere(ctx, r)
 	}
+	key, err := keyOf(ctx)
+	if err != nil {
+		return nil, err
+	}
+	run := c.runHere
+	if key != nil {
+		r.key, run = key.text, c.runOnNewStream
+	}
+	var answer *reply
+	send := func() *Error {
+		return commitIn(ctx, nil, r.key, func() (_ bool, err *Error) {
+			answer, err = run(ctx, r)
+			return err == nil, err
+		})
+	}
+	if key != nil {
+		err = key.write(ctx, send)
+	} else {
+		err = send()
+	}
+	return answer, err
+}
+
+// runHere makes it on the connection's stream.
+func (c *conn) runHere(ctx context.Context, r request) (*reply, *Error) {
+	steps := r.steps
 	reply, err := c.open(ctx, r)
 	if err.needsUpgrade() && !c.isSession {
 		return c.runOnNewStream(ctx, r.closingAfter(err))
@@ -144,7 +182,7 @@ func (c *conn) runAlone(ctx context.Context, steps []step) (*reply, *Error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.noteResults(steps, reply); reply.autocommit {
+	if c.noteResults(steps, reply); reply.autocommit || reply.cursor != nil {
 		c.baton, c.unsettled = reply.baton, false
 	}
 	return reply, reply.err
@@ -158,7 +196,7 @@ func (c *conn) runOnNewStream(ctx context.Context, r request) (*reply, *Error) {
 	if err := checkCounters(steps, allCounters); err != nil {
 		return nil, stillInDoubt(err, r)
 	}
-	r.steps = append(settings, steps...)
+	r.steps, r.baton, r.lacks = append(settings, steps...), "", 0
 	reply, err := c.call(ctx, r)
 	if err.needsUpgrade() && !r.closes {
 		reply, err = c.call(ctx, r.closingAfter(err))
@@ -222,7 +260,7 @@ func (c *conn) callSettled(ctx context.Context, r request) (*reply, *Error) {
 		}
 		c.baton, c.unsettled = reply.baton, false
 	}
-	r.baton = c.baton
+	r.baton, r.lacks = c.baton, c.lacks
 	return c.call(ctx, r)
 }
 

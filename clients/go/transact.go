@@ -4,7 +4,6 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"sync/atomic"
 	"time"
 )
 
@@ -12,7 +11,7 @@ import (
 // the transaction is lost, as when its leader changes, it runs fn again in a new one. So fn should
 // change nothing outside the database. At most one run commits.
 func Transact(ctx context.Context, db *sql.DB, fn func(*sql.Tx) error) error {
-	return Retry(ctx, func(ctx context.Context) error {
+	return retry(ctx, true, func(ctx context.Context) error {
 		tx, err := db.BeginTx(ctx, nil)
 		if err != nil {
 			return typed(err)
@@ -21,7 +20,11 @@ func Transact(ctx context.Context, db *sql.DB, fn func(*sql.Tx) error) error {
 		if err := fn(tx); err != nil {
 			return err
 		}
-		return typed(tx.Commit())
+		err = tx.Commit()
+		if _, ofDriver := errors.AsType[*Error](err); !ofDriver && runOf(ctx).hasConcluded() {
+			return nil // fn has committed it
+		}
+		return typed(err)
 	})
 }
 
@@ -45,20 +48,29 @@ func Once(ctx context.Context, db *sql.DB, key string, fn func(*sql.Tx) error) (
 }
 
 // Retry is [Transact] for a library that begins and commits by itself, such as an ORM. fn must
-// give that its context. It runs again if it fails after a transaction of that context was lost,
-// unless anything under that context may have committed. Without a deadline, Retry starts no run
-// later than [DefaultTimeout] after the first has failed.
-func Retry(ctx context.Context, fn func(context.Context) error) error {
+// give that its context. It runs again if a transaction of that context was lost, even if it has hidden
+// that error, unless anything under that context may have committed. The outcome of an [Error] speaks for
+// all of fn. Without a deadline, Retry starts no run later than [DefaultTimeout] after the first has failed.
+func Retry(ctx context.Context, fn func(context.Context) error) error { return retry(ctx, false, fn) }
+
+func retry(ctx context.Context, isTransaction bool, fn func(context.Context) error) error {
 	var firstFailure time.Time
 	_, bounded := ctx.Deadline()
 	for failures := 1; ; failures++ {
-		r := &run{outer: runOf(ctx)}
+		r := &run{outer: runOf(ctx), isTransaction: isTransaction}
 		err := fn(context.WithValue(ctx, runKey{}, r))
+		if err == nil {
+			err = r.unfinished().orNil()
+		}
+		if err == nil {
+			return nil
+		}
 		if failures == 1 {
 			firstFailure = time.Now()
 		}
 		outOfTime := !bounded && time.Since(firstFailure) > DefaultTimeout
-		if err == nil || !r.lost.Load() || r.committed.Load() || outOfTime {
+		if !r.mayStartOver() || outOfTime {
+			correct(err, r.outcome())
 			return err
 		}
 		select {
@@ -67,52 +79,4 @@ func Retry(ctx context.Context, fn func(context.Context) error) error {
 			return err
 		}
 	}
-}
-
-// A run is one call of Retry's function. The driver reports to it, since a library may hide errors.
-type run struct {
-	outer           *run
-	lost, committed atomic.Bool
-}
-
-type runKey struct{}
-
-// runOf returns nil outside Retry, on which the methods of a run do nothing.
-func runOf(ctx context.Context) *run {
-	r, _ := ctx.Value(runKey{}).(*run)
-	return r
-}
-
-func (r *run) noteLoss() {
-	if r != nil {
-		r.lost.Store(true)
-	}
-}
-
-func (r *run) noteCommit() {
-	for ; r != nil; r = r.outer {
-		r.committed.Store(true)
-	}
-}
-
-// WithKey names the one piece of work that is done with the context, so that it is applied at most
-// once within 24 hours, whichever process repeats it. A key has 1 to 255 printable ASCII characters.
-//
-//   - BeginTx fails with [ErrKeyCommitted] if a transaction with the key has committed.
-//   - A write outside a transaction, or a [Batch], gets the result of the first with the key. It
-//     gets [ErrKeyUsed] if its SQL or arguments differ, or after ten minutes.
-//
-// The keys of transactions are apart from the others.
-func WithKey(ctx context.Context, key string) context.Context {
-	return context.WithValue(ctx, keyKey{}, key)
-}
-
-type keyKey struct{}
-
-func keyOf(ctx context.Context) (string, *Error) {
-	key, given := ctx.Value(keyKey{}).(string)
-	if given && (key == "" || len(key) > 255 || !fitsHeader(key)) {
-		return "", misuse("a key must have 1 to 255 printable ASCII characters, and no space at either end")
-	}
-	return key, nil
 }

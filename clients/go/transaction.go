@@ -3,8 +3,11 @@ package flotilla
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 // rollbackTimeout is as long as a node lets an idle transaction keep a writer waiting.
@@ -15,40 +18,47 @@ const rollbackTimeout = 5 * time.Second
 type transaction struct {
 	opener step
 	baton  string // empty while the opener waits to travel with the first statement
-	key    string // the caller's
-	wrote  bool   // it has something to commit
-	err    *Error // why it cannot go on
-	run    *run
+	key    *key   // the caller's, or nil
+	// deniedKey is the one that it began under and could not have, so that it may only read.
+	deniedKey      *key
+	wrote, changed bool   // it has tried to; it may have succeeded
+	err            *Error // why it cannot go on
+	inDoubt        bool   // its COMMIT has had no definite answer
+	run            *run
 	// values are those of the context that began it, for Config.TokenFor.
 	values context.Context
-	// ofTx is the context of its sql.Tx, or nil if statements control it.
-	ofTx context.Context
 }
 
-// bound makes a statement whose context never ends, as that of Tx.Exec, end with its sql.Tx. tx may be nil.
-func (tx *transaction) bound(ctx context.Context) context.Context {
-	if tx == nil || tx.ofTx == nil || ctx.Done() != nil {
+// bound makes a statement whose context never ends, as that of Tx.Exec, end with its sql.Tx. It keeps the key and the run
+// of that, even once a statement has ended the transaction.
+func (c *conn) bound(ctx context.Context) context.Context {
+	switch {
+	case c.ofTx == nil, c.ofTx == ctx:
 		return ctx
+	case ctx.Done() == nil:
+		return boundContext{c.ofTx, ctx, c.ofTx}
 	}
-	return boundContext{tx.ofTx, ctx}
+	return boundContext{ctx, ctx, c.ofTx}
 }
 
 // A boundContext has the values of both.
 type boundContext struct {
 	context.Context
-	statement context.Context
+	statement, transaction context.Context
 }
 
 func (c boundContext) Value(key any) any {
 	if value := c.statement.Value(key); value != nil {
 		return value
 	}
-	return c.Context.Value(key)
+	return c.transaction.Value(key)
 }
 
 // forbidsBegin reports whether a BEGIN must not start over, as it does on a file once an error has rolled the
 // transaction back. A sql.Tx would then commit only its second half, and a node would begin without the key.
-func (tx *transaction) forbidsBegin() bool { return tx.ofTx != nil || tx.key != "" && tx.err == nil }
+func (c *conn) forbidsBegin() bool {
+	return c.ofTx != nil || (c.tx.key != nil || c.tx.deniedKey != nil) && c.tx.err == nil
+}
 
 func errNested() *Error {
 	return refuse("SQLITE_ERROR", "cannot start a transaction within a transaction")
@@ -60,34 +70,104 @@ func (c *conn) begin(ctx context.Context, opener step) *Error {
 	if err != nil {
 		return err
 	}
-	if strings.HasSuffix(strings.ToUpper(strings.TrimSpace(opener.sql)), "READONLY") {
-		key = "" // it commits nothing
-	} else if key != "" && opener.verb == verbBegin {
-		opener = beginWrite
+	tx := &transaction{opener: opener, run: runOf(ctx), values: context.WithoutCancel(ctx)}
+	if onlyReads := strings.HasSuffix(strings.ToUpper(strings.TrimSpace(opener.sql)), "READONLY"); key == nil || onlyReads {
+		c.tx = tx
+		return nil
+	} else if opener.verb != verbBegin {
+		return misuse("a transaction with a key must begin with BEGIN, and not with a savepoint")
 	}
-	c.tx = &transaction{opener: opener, key: key, wrote: key != "", run: runOf(ctx), values: context.WithoutCancel(ctx)}
-	if key == "" {
+	taken, err := key.take(tx)
+	if err != nil {
+		return err
+	}
+	if c.tx = tx; !taken { // as when an ORM reads back what it has committed
+		tx.opener, tx.deniedKey = beginReadOnly, key
 		return nil
 	}
-	if _, err = c.runInside(ctx, nil); err != nil {
-		c.tx = nil
+	tx.opener, tx.key = beginWrite, key
+	if tx.run != nil && tx.run.isTransaction { // no other can follow, so it spends the key whatever it does
+		tx.changed = true
 	}
-	if err.needsUpgrade() {
+	if _, err = c.runInside(ctx, nil); err == nil {
+		return nil
+	}
+	switch c.tx = nil; {
+	case err.Outcome == ErrKeyCommitted:
+		return key.noteFound(ctx, c.database, err)
+	case err.needsUpgrade():
 		err.Message = "a transaction with a key needs cluster version 4, which `flotilla cluster upgrade` gives"
 	}
 	return err
+}
+
+// whyNotWrite returns nil if the transaction's run, and the caller's key, allow a write or a COMMIT.
+func (tx *transaction) whyNotWrite(ctx context.Context) *Error {
+	if err := tx.run.refusal(); err != nil {
+		return err
+	} else if tx.deniedKey != nil {
+		return tx.deniedKey.refuseWrite(ctx)
+	}
+	switch given, err := keyOf(ctx); {
+	case err != nil:
+		return err
+	case given == nil || given.text == tx.key.name():
+		return tx.key.whyNot()
+	case given.hasCommitted():
+		return given.refuseWrite(ctx)
+	default:
+		return given.refusal("this transaction began without the key; give the key's context to BeginTx")
+	}
+}
+
+var (
+	mark   = step{sql: "SAVEPOINT flotilla_call", verb: verbSavepoint}
+	undo   = step{sql: "ROLLBACK TO flotilla_call", verb: verbRollbackTo}
+	unmark = step{sql: "RELEASE flotilla_call", verb: verbRelease}
+)
+
+// runWhole is runInside, but the transaction keeps nothing of the steps if one fails.
+func (c *conn) runWhole(ctx context.Context, steps []step) (*reply, *Error) {
+	tx := c.tx
+	if len(steps) == 1 || onlyReads(steps) {
+		return c.runInside(ctx, steps)
+	} else if err := checkCounters(steps, c.lacks); err != nil {
+		return nil, err
+	}
+	marks := !slices.ContainsFunc(steps, func(s step) bool { return s.verb == verbRollbackTo })
+	if marks {
+		steps = slices.Concat([]step{mark}, steps, []step{unmark})
+	}
+	reply, err := c.runInside(ctx, steps)
+	if err == nil && marks {
+		reply.results = reply.results[1 : len(reply.results)-1]
+	}
+	if err == nil || tx.err != nil {
+		return reply, err
+	}
+	if err.Outcome = ErrNotApplied; !marks {
+		return nil, c.lose(tx, err)
+	} else if _, failure := c.runInside(ctx, []step{undo, unmark}); failure != nil {
+		return nil, c.lose(tx, failure)
+	}
+	return nil, err
 }
 
 // runInside runs steps that cannot commit. An error of their SQL leaves the transaction open.
 func (c *conn) runInside(ctx context.Context, steps []step) (*reply, *Error) {
 	tx := c.tx
 	if tx.err != nil {
-		return nil, tx.err
+		return nil, tx.err.clone()
 	} else if err := checkCounters(steps, c.lacks); err != nil {
 		return nil, err
 	}
+	if writes(steps) {
+		if err := tx.whyNotWrite(ctx); err != nil {
+			return nil, c.lose(tx, err)
+		}
+	}
 	tx.wrote = tx.wrote || !onlyReads(steps)
-	r := request{kind: kindStep, baton: tx.baton, steps: steps}
+	r := request{kind: kindStep, baton: tx.baton, steps: steps, lacks: c.lacks}
 	reply, err := c.advance(ctx, r)
 	if err == nil && len(steps) > 0 && c.needsCursor(r, reply) {
 		r.baton, r.asCursor = tx.baton, true
@@ -99,13 +179,28 @@ func (c *conn) runInside(ctx context.Context, steps []step) (*reply, *Error) {
 	return reply, reply.err
 }
 
+// mayHaveChanged takes the steps of a call, and the results of those that have succeeded.
+func mayHaveChanged(steps []step, results []*hrana.Result) bool {
+	for i := range steps {
+		wroteNoRow := i < len(results) && steps[i].sets != 0 && results[i].RowsWritten == 0 && results[i].AffectedRows == 0
+		if !wroteNoRow && !onlyReads(steps[i:i+1]) {
+			return true
+		}
+	}
+	return false
+}
+
 // advance has an error if the transaction cannot go on.
 func (c *conn) advance(ctx context.Context, r request) (reply *reply, err *Error) {
 	tx, steps := c.tx, r.steps
 	if tx.baton != "" {
 		reply, err = c.call(ctx, r)
-	} else if reply, err = c.open(ctx, request{kind: kindBegin, key: tx.key, steps: append([]step{tx.opener}, steps...)}); err == nil {
-		if len(reply.results) == 0 {
+	} else if reply, err = c.open(ctx, request{kind: kindBegin, key: tx.key.name(), steps: append([]step{tx.opener}, steps...)}); err == nil {
+		mayOnlyRead := len(reply.results) == 0 && reply.err.Code == "SQLITE_READONLY"
+		if mayOnlyRead && tx.opener.sql == beginWrite.sql && tx.key == nil && !c.isSession { // a library asks for the lock in case
+			tx.opener = beginReadOnly
+			return c.advance(ctx, r)
+		} else if len(reply.results) == 0 {
 			return nil, reply.err
 		}
 		reply.results = reply.results[1:]
@@ -113,6 +208,7 @@ func (c *conn) advance(ctx context.Context, r request) (reply *reply, err *Error
 	if err != nil {
 		return nil, err
 	}
+	tx.changed = tx.changed || mayHaveChanged(steps, reply.results)
 	c.noteResults(steps, reply)
 	if reply.baton == "" || reply.autocommit {
 		return nil, cmp.Or(reply.err, misuse("the transaction has ended unexpectedly"))
@@ -125,57 +221,81 @@ func (c *conn) advance(ctx context.Context, r request) (reply *reply, err *Error
 func (c *conn) lose(tx *transaction, err *Error) *Error {
 	if tx.err == nil {
 		lost := *err
-		tx.err, lost.Key = &lost, tx.key
+		tx.err, lost.Key = &lost, cmp.Or(tx.key.name(), err.Key)
 		if err.Retryable {
 			lost.Message = "the transaction is lost, and may be started over: " + err.Message
-			tx.run.noteLoss()
+			tx.run.noteLoss(&lost, tx.wrote)
 		}
-		if tx.baton != "" && err.Outcome != ErrOutcomeUnknown {
+		tx.key.giveBack(tx, tx.wrote && strings.HasPrefix(err.Code, "SQLITE_"))
+		if tx.baton != "" && !tx.inDoubt {
 			go c.sendRollback(tx.values, tx.baton)
 		}
 	}
-	return tx.err
+	return tx.err.clone()
 }
 
 // commit runs a COMMIT, or a RELEASE that may be one. After an error, the transaction waits for its ROLLBACK,
 // or if it is in doubt for another COMMIT.
 func (c *conn) commit(ctx context.Context, ender step) (*reply, *Error) {
 	tx := c.tx
-	asksAgain := tx.err != nil && tx.err.Outcome == ErrOutcomeUnknown && ender.verb == verbCommit
-	switch {
+	if tx.key != nil && tx.err == nil { // one that has changed nothing leaves the key to the next, for which an ORM may mean it
+		tx.wrote = tx.changed
+	}
+	switch asksAgain := tx.inDoubt && ender.verb == verbCommit; {
 	case asksAgain:
-		tx.err = nil
 	case tx.err != nil:
-		return nil, tx.err
+		return nil, tx.err.clone()
 	case !tx.wrote && ender.verb == verbCommit:
+		tx.run.noteConcluded()
 		return nil, c.rollback(ctx) // each of its reads has been confirmed, so it cannot fail any more
 	case tx.baton == "": // only a node can tell whether a RELEASE names the opener
 		if _, err := c.runInside(ctx, nil); err != nil {
 			return nil, err
 		}
 	}
-	r, err := c.call(ctx, request{kind: kindCommit, baton: tx.baton, steps: []step{ender}, inDoubt: asksAgain})
-	if err == nil && r.err != nil && r.err.Code != codeCommitted {
-		if namesNoSavepoint := ender.verb == verbRelease && r.err.Code == "SQLITE_ERROR"; namesNoSavepoint && r.baton != "" {
-			tx.baton = r.baton
-			return nil, r.err
-		}
-		err = r.err
-	}
-	if err == nil || err.Outcome != ErrNotApplied {
-		tx.run.noteCommit()
-	}
+	r, err := c.sendCommit(ctx, ender)
+	stays := ender.verb == verbRelease && r != nil && r.baton != "" && !r.autocommit && (r.err == nil || r.err.Code == "SQLITE_ERROR")
 	switch {
+	case stays:
+		tx.baton = r.baton
+		return new(reply), err
 	case err != nil:
+		tx.err = nil
 		return nil, c.lose(tx, err)
 	case r.autocommit:
-		c.tx, c.baton, c.unsettled = nil, r.baton, false
-	case r.err == nil && ender.verb == verbRelease:
-		tx.baton = r.baton
-	default:
-		c.tx = nil
+		c.baton, c.unsettled = r.baton, false
 	}
+	c.tx = nil
+	tx.run.noteConcluded()
 	return new(reply), nil
+}
+
+// sendCommit has a reply if a node has given a definite one.
+func (c *conn) sendCommit(ctx context.Context, ender step) (r *reply, err *Error) {
+	tx := c.tx
+	asking := request{kind: kindCommit, baton: tx.baton, steps: []step{ender}, inDoubt: tx.inDoubt}
+	ask := func() (committed bool, err *Error) {
+		r, err = c.call(ctx, asking)
+		if err == nil && r.err != nil && r.err.Code != codeCommitted {
+			err = r.err
+		}
+		tx.inDoubt = err != nil && err.Outcome == ErrOutcomeUnknown
+		return err == nil && (r.err != nil || r.autocommit || r.baton == ""), err
+	}
+	if tx.wrote && !tx.inDoubt {
+		if err := tx.whyNotWrite(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if tx.key == nil {
+		err = commitIn(ctx, tx.run, tx, ask)
+	} else {
+		err = tx.key.commit(c.database, func() *Error { return commitIn(ctx, tx.run, tx.key.text, ask) })
+	}
+	if err != nil && r == nil {
+		return nil, stillInDoubt(err, asking)
+	}
+	return r, err
 }
 
 // rollback needs no answer, since a transaction that gets no COMMIT never commits, and waits for one
@@ -185,9 +305,10 @@ func (c *conn) rollback(ctx context.Context) *Error {
 	c.tx = nil
 	switch {
 	case tx == nil:
-	case tx.err != nil && tx.err.Outcome == ErrOutcomeUnknown:
-		return tx.err
+	case tx.inDoubt:
+		return tx.err.clone()
 	case tx.err == nil && tx.baton != "":
+		tx.key.giveBack(tx, tx.wrote)
 		answer := make(chan *reply, 1)
 		go func() { answer <- c.sendRollback(tx.values, tx.baton) }()
 		select {

@@ -47,7 +47,9 @@ func bind(steps []step, script []statement, args []driver.NamedValue, wantRows b
 			}
 			a.used[at] = true
 		}
-		steps = append(steps, step{sql: s.sql, verb: s.verb, args: values, wantRows: wantRows, reads: s.reads, sets: s.sets, setting: s.setting})
+		steps = append(steps, step{
+			sql: s.sql, verb: s.verb, args: values, wantRows: wantRows, hasMore: s.hasMore, reads: s.reads, sets: s.sets, setting: s.setting,
+		})
 		if s.setting != "" {
 			steps = append(steps, step{sql: "PRAGMA " + s.setting, verb: verbRead, wantRows: true, readsSetting: s.setting})
 		}
@@ -121,7 +123,7 @@ func toValue(arg driver.NamedValue) (hrana.Value, *Error) {
 	return hrana.Value{}, refuse("SQLITE_MISMATCH", "argument %d %s", arg.Ordinal, problem)
 }
 
-// timeLayouts are those that a column's text is tried with. Only the last has no time of day.
+// timeLayouts are those that a column's text is tried with.
 var timeLayouts = []string{
 	"2006-01-02 15:04:05.999999999Z07:00", time.RFC3339Nano, time.DateTime, "2006-01-02T15:04:05",
 	"2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly,
@@ -129,11 +131,8 @@ var timeLayouts = []string{
 
 // layoutsFor returns the layouts with which the text of a column is a time.
 func layoutsFor(declared string) []string {
-	switch {
-	case strings.EqualFold(declared, "DATETIME"), strings.EqualFold(declared, "TIMESTAMP"):
+	if strings.EqualFold(declared, "DATETIME") || strings.EqualFold(declared, "TIMESTAMP") || strings.EqualFold(declared, "DATE") {
 		return timeLayouts
-	case strings.EqualFold(declared, "DATE"): // a plain date went in as text, and comes back so
-		return timeLayouts[:len(timeLayouts)-1]
 	}
 	return nil
 }

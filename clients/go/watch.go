@@ -5,7 +5,8 @@ import "time"
 // A node that has attempts under way is looked at so often, by one goroutine for all of them.
 const watchEvery = stallAfter / 2
 
-func (s *nodes) beginWatching(a *attempt) {
+// beginWatching returns the cluster of the attempt's database.
+func (s *nodes) beginWatching(a *attempt) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n := a.node
@@ -18,6 +19,7 @@ func (s *nodes) beginWatching(a *attempt) {
 		}()
 	}
 	n.attempts[a] = struct{}{}
+	return s.homeOf(a.call.database, a.call.token)
 }
 
 func (s *nodes) endWatching(a *attempt) {
@@ -39,13 +41,14 @@ func (s *nodes) look(n *node) bool {
 	if n.heard.After(silentFrom) {
 		return true
 	}
-	waitedLong := false
+	var waitedLong *call
 	for a := range n.attempts {
-		if waitedLong = !a.began.After(silentFrom); waitedLong {
+		if !a.began.After(silentFrom) {
+			waitedLong = a.call
 			break
 		}
 	}
-	if !waitedLong || s.nextUp(n) == nil {
+	if waitedLong == nil || s.nextUp(s.homeOf(waitedLong.database, waitedLong.token), n) == nil {
 		return true
 	}
 	if !n.probing && !n.probed.After(silentFrom) {

@@ -150,7 +150,8 @@ func values(s *site) {
 		}
 	}
 	s.do(s, "REPLACE INTO all_kinds (rowid, day) VALUES (1, '2024-01-02')")
-	s.expect(s, "SELECT day FROM all_kinds WHERE rowid = 1", "2024-01-02")
+	s.expect(s, "SELECT day FROM all_kinds WHERE rowid = 1", "2024-01-02T00:00:00Z")
+	s.expect(s, "SELECT CAST(day AS TEXT) FROM all_kinds WHERE rowid = 1", "2024-01-02")
 	for _, bad := range []any{"caf\xe9", math.NaN(), time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)} {
 		s.refuses(s, "INSERT INTO t VALUES (?)", flotilla.ErrNotApplied, "SQLITE_MISMATCH", bad)
 	}

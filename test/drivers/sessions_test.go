@@ -82,7 +82,10 @@ func controlByStatements(s *site) {
 
 	conn := must(s.Conn(s.Context()))
 	defer conn.Close()
-	s.refuses(conn, "SAVEPOINT a; INSERT INTO t VALUES (2); RELEASE b", flotilla.ErrNotApplied, "SQLITE_ERROR")
+	s.refuses(conn, "SAVEPOINT a; INSERT INTO t VALUES (0); RELEASE b", flotilla.ErrNotApplied, "SQLITE_ERROR")
+	s.refuses(conn, "RELEASE a", flotilla.ErrNotApplied, "SQLITE_ABORT")
+	s.do(conn, "ROLLBACK; SAVEPOINT a; INSERT INTO t VALUES (2)")
+	s.refuses(conn, "RELEASE b", flotilla.ErrNotApplied, "SQLITE_ERROR")
 	s.do(conn, "RELEASE a")
 	s.expectRows("1,2")
 }
