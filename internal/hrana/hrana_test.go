@@ -165,7 +165,7 @@ func TestWritePipeline(t *testing.T) {
 	want := Response{Baton: "b", Answers: []Answer{
 		{Err: &Error{Code: "A", Message: "A: first"}},
 		{
-			StepResults: []*Result{{[]Col{{Name: "n"}}, rows, nil, 1, 7}, nil, nil},
+			StepResults: []*Result{{[]Col{{Name: "n"}}, rows, nil, 1, 0, 7}, nil, nil},
 			StepErrors:  []*Error{nil, {Code: "SQLITE_FULL", Message: "SQLITE_FULL: no room"}, nil},
 		},
 		{IsAutocommit: true},
