@@ -35,6 +35,7 @@ func (l *Log) SetConsumer(present bool) {
 	if !present && !l.noConsumer {
 		for _, s := range l.streams {
 			s.earlier = nil
+			s.dropSpentSpill()
 		}
 	}
 	l.noConsumer = !present
@@ -64,6 +65,7 @@ func (l *Log) Release(group, index uint64) {
 	if s := l.streams[group]; s != nil {
 		s.released = max(s.released, index)
 		s.pruneEarlier()
+		s.dropSpentSpill()
 	}
 }
 

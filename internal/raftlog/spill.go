@@ -18,7 +18,7 @@ import (
 //  1. The file is synced, and so is its name.
 //  2. A record names it. From that record on, the stream needs its entries' segments no more.
 //  3. When the base has passed those entries, or an append has replaced them, the stream lets go of
-//     the file. It is deleted once that batch is durable.
+//     the file, once no consumer needs it. It is deleted once that batch is durable.
 //
 // Open deletes the files that no stream names, which a crash in step 1 or 3 leaves behind.
 const (
@@ -172,6 +172,18 @@ func (s *Stream) cutSpill(index uint64) {
 // spillSpent reports whether the stream has a file of which it needs nothing.
 func (s *Stream) spillSpent() bool {
 	return s.spill != nil && s.spill.last < max(s.spill.first, s.base.Index+1)
+}
+
+// dropSpentSpill lets go of such a file, unless its entries are held for the consumer. It then goes when they are
+// released, or as the log would have let go of them.
+func (s *Stream) dropSpentSpill() {
+	if !s.spillSpent() {
+		return
+	}
+	held := s.log.holdUpTo > 0 && len(s.earlier) > 0 && s.earlier[0].Index < s.spill.last && s.spill.first <= s.spill.last
+	if !held {
+		s.setSpill(nil)
+	}
 }
 
 // takeDeletable returns the stale files that no durable record names and no Read uses.

@@ -123,3 +123,44 @@ func TestSpillGivesTheLogBack(t *testing.T) {
 		t.Fatalf("%q, of %d bytes, outlived the checkpoint", files, l.SpilledSize())
 	}
 }
+
+func TestSpilledEntriesOutlastTheirCheckpointForAConsumer(t *testing.T) {
+	for name, end := range map[string]func(*Log){
+		"released":       func(l *Log) { l.Release(1, 100) },
+		"no longer held": func(l *Log) { l.Hold(0, false) },
+	} {
+		mem := newMem()
+		l := must(Open(mem, "log", tiny))
+		l.Hold(1<<40, false)
+		stuck, busy := l.Create(1, Base{}, State{}), l.Create(2, Base{}, State{})
+		l.Release(2, 1<<60)
+		churn := func() {
+			for range 100 {
+				appendOne(busy, 3000)
+				checkpoint(busy)
+				round(l, 0)
+			}
+		}
+		for range 100 {
+			appendOne(stuck, 3000)
+			round(l, 0)
+		}
+		sp := stuck.Spill()
+		check(sp.Run())
+		l.FinishSpill(sp)
+		churn()
+		checkpoint(stuck)
+		churn()
+		if !l.Retains(1) || len(must(stuck.Read(1, 101, 1<<30).Run())) != 100 {
+			t.Fatal("the checkpoint has taken the entries from the consumer")
+		}
+		if restarted := must(Open(mem.Synced(), "log", tiny)); restarted.Streams()[0].Last() != 100 {
+			t.Error("a restart has lost the stream's place")
+		}
+		end(l)
+		churn()
+		if files := spillFiles(mem); len(files) > 0 || l.SpilledSize() != 0 || l.Size() > 3*tiny.SegmentSize {
+			t.Errorf("%s: %q are left, and %d bytes of log", name, files, l.Size())
+		}
+	}
+}

@@ -144,9 +144,8 @@ func (s *Stream) Append(es []Entry) {
 	assert(s.base.Index < es[0].Index, "append at or below the base")
 	assert(es[0].Index <= s.Last()+1, "append leaves a gap")
 	s.entries = s.entries[:es[0].Index-s.first]
-	if s.cutSpill(es[0].Index); s.spillSpent() {
-		s.setSpill(nil)
-	}
+	s.cutSpill(es[0].Index)
+	s.dropSpentSpill()
 	for _, e := range es {
 		if e.Term != s.latestTerm || s.latestFrom == 0 || e.Index < s.latestFrom {
 			s.latestFrom, s.latestTerm = e.Index, e.Term
@@ -175,9 +174,7 @@ func (s *Stream) SetBase(b Base) {
 		s.log.needAll()
 	}
 	s.setBase(Base{b.Index, b.Term, bytes.Clone(b.Data)})
-	if s.spillSpent() {
-		s.setSpill(nil)
-	}
+	s.dropSpentSpill()
 	s.log.appendBase(recordBase, s)
 }
 
@@ -251,6 +248,9 @@ func (s *Stream) drop(n int) {
 
 // dropBefore forgets the entries that will be gone with the log before pos.
 func (s *Stream) dropBefore(pos int64) {
+	if s.spillSpent() {
+		s.setSpill(nil)
+	}
 	s.drop(sort.Search(len(s.entries), func(i int) bool {
 		return s.entries[i].pos >= pos || s.spill != nil && s.first+uint64(i) >= s.spill.first
 	}))

@@ -32,4 +32,4 @@ At first a node held nothing until its saver had started. `TestNoGapFromCopies` 
 **Cost.** A move can wait for the next pack, which is five seconds at most, and a clean stop with backup on leaves some log.
 
 **What remains,** since no write may wait for the bucket: nothing is held while the store fails, for a database that has been unsaved for a minute, or in a log that is seven eighths full. [Full disks](full-disks-and-a-kill-leave-a-gap.md) were mended later.
-Entries that were spilled go with their next checkpoint, and a damaged file may be replaced with its log. A gap then takes a kill as well, and is listed.
+Entries that were spilled [are held too now](votes-use-up-a-full-log.md). A damaged file may be replaced with its log. A gap then takes a kill as well, and is listed.

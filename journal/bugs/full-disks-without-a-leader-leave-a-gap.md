@@ -28,7 +28,7 @@ The time of a pause no longer counts against the store.
 **Cost.** One listing and one upload for each database that is unsaved, on a full disk and without a leader. Such a log now has its room after one second, where it waited ten.
 Without a free block, a deletion can wait for those uploads.
 
-**What remains.** A log's last half file can still be [used up by votes alone](votes-use-up-a-full-log.md), within that second.
+**What remained.** A log's last half file could still be [used up by votes alone](votes-use-up-a-full-log.md), within that second.
 At first the 10 s were two attempts of 5 s, so a change that took 6 s to upload was given up: `TestALogWithoutALeaderWaitsForAnUploadAsLongAsALeaderWould`.
 
 Two more recorded runs of two minutes, with full disks, pauses and emptied disks and the first two fixes, had no gap. Neither had the three before them, so that shows only that nothing else broke.

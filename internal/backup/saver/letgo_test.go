@@ -181,6 +181,10 @@ func TestALogWithoutALeaderGivesNothingUpWhileItsUploadsGetOn(t *testing.T) {
 		if released, again := f.settleUnled([]*unled{partly}); released[g.Group] != partly.saved || !again {
 			t.Errorf("it released %v of %d, and tries again: %v", released, g.at.Index, again)
 		}
+		failed := &unled{Database: g.Database, applied: g.at.Index, saved: partly.saved}
+		if _, again := f.settleUnled([]*unled{failed}); !again {
+			t.Error("it gave up at the first failure after that")
+		}
 	})
 }
 

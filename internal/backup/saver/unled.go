@@ -14,7 +14,11 @@ import (
 // That replica then mends the chain by itself, as it would if a leader asked.
 
 // unanswered is a log's wait for the leader of one database.
-type unanswered struct{ since time.Time }
+type unanswered struct {
+	since time.Time
+	// mendedAt is when the store last took some of its changes from this node.
+	mendedAt time.Time
+}
 
 func (u unanswered) overdue() bool { return !u.since.IsZero() && time.Since(u.since) > askPatience }
 
@@ -112,7 +116,10 @@ func (f *holder) settleUnled(replicas []*unled) (released map[uint64]uint64, fai
 			continue
 		}
 		h.saved = max(h.saved, r.saved)
-		hopeless := !r.mended && min(time.Since(h.unanswered.since), awake) > uploadPatience
+		if r.mended {
+			h.unanswered.mendedAt = time.Now()
+		}
+		hopeless := min(time.Since(h.unanswered.since), time.Since(h.unanswered.mendedAt), awake) > uploadPatience
 		if r.saved >= r.applied || hopeless && !resuming {
 			released[r.Group], h.unanswered = r.applied, unanswered{}
 		} else {

@@ -43,10 +43,11 @@ func (w *Writer) Retain(r commit.Retention) {
 
 // toHold returns how large the log may grow for that consumer's sake. One that does not answer gets as much as
 // a follower that is away. A log that can make no other file lets go just before it could no longer record that.
-// No write brings it there: see [Writer.RoomForSystem].
+// No write brings it there, and no vote: see [Writer.RoomForSystem] and [Writer.awaitsRelease].
 func (w *Writer) toHold() int64 {
+	lastChance := w.cannotGrow() && w.log.Left()-int64(w.log.Buffered()) < w.keptForStarts()/4
 	switch {
-	case w.budget.retention != commit.UntilReleased || w.cannotGrow() && w.log.Left() < w.keptForStarts()/4:
+	case w.budget.retention != commit.UntilReleased || lastChance:
 		return 0
 	case !w.waitedInVain():
 		return math.MaxInt64
@@ -54,6 +55,13 @@ func (w *Writer) toHold() int64 {
 		return 0
 	}
 	return w.budget.share(keptForLag)
+}
+
+// awaitsRelease reports whether nothing may be written for now, not even a vote. Each batch takes a block however little
+// it holds, and a few more would leave the log no choice but to let go. So the records gather in one.
+func (w *Writer) awaitsRelease() bool {
+	return w.budget.overdue && w.log.Held() && !w.waitedInVain() && !w.loop.Draining() &&
+		w.cannotGrow() && w.log.Left() < w.keptForStarts()*7/16
 }
 
 func (w *Writer) waitedInVain() bool {

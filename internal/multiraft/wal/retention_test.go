@@ -1,12 +1,10 @@
 package wal
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // withoutAFreeBlock returns a log that cannot grow, and holds a change of group 1 for the backup.
@@ -51,16 +49,25 @@ func TestNoWriteTakesWhatIsHeldFromALogWithoutAFreeBlock(t *testing.T) {
 }
 
 func TestNoVoteTakesWhatIsHeldFromALogWithoutAFreeBlock(t *testing.T) {
-	r, tenant, _ := withoutAFreeBlock(t)
-	var broken error
-	for votes := uint64(1); votes <= 1000 && broken == nil; votes++ {
-		tenant.SetHard(raftlog.State{Term: 1 + votes, Vote: 1, Commit: tenant.Commit()})
-		tenant.SaveState()
-		if r.sync(); !r.Retains(1) {
-			broken = fmt.Errorf("the tenant's change is gone after %d votes", votes)
+	for name, end := range map[string]func(*rig, *Stream){
+		"it is released":     func(r *rig, tenant *Stream) { r.Writer.Release(1, tenant.Last()) },
+		"the consumer hangs": func(r *rig, _ *Stream) { r.clock.Pass(2 * releasePatience) },
+	} {
+		r, tenant, _ := withoutAFreeBlock(t)
+		const votes = 1000
+		for vote := uint64(1); vote <= votes; vote++ {
+			tenant.SetHard(raftlog.State{Term: 1 + vote, Vote: 1, Commit: tenant.Commit()})
+			tenant.SaveState()
+			if r.sync(); !r.Retains(1) {
+				t.Fatalf("the tenant's change is gone after %d votes", vote)
+			}
+		}
+		end(r, tenant)
+		r.sync()
+		if term := r.afterPowerLoss().State().Term; term != 1+votes {
+			t.Errorf("once %s, the disk has the vote of term %d", name, term)
 		}
 	}
-	knownbug.Expect(t, "votes-use-up-a-full-log", broken)
 }
 
 type noFreeBlock struct{}
