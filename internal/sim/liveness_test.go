@@ -286,3 +286,23 @@ func TestDatabaseIsReadThoughItsFollowerCanNeitherCheckpointNorCatchUp(t *testin
 		s.c.makeRoom()
 	})
 }
+
+// The move was planned before d was drained.
+func TestADrainedNodeTakesNoReplicaAndItsGroupGoesOn(t *testing.T) {
+	perform(t, func(s *scene) {
+		setDraining := func(draining bool) { s.d.call(func(p *process) { p.engine.SetDraining(draining) }) }
+		s.check(s.d.stats().Replicas == 0, "d is not empty")
+		setDraining(true)
+		s.move(s.a, s.a, s.b, s.d)
+		for range 10 {
+			s.run(time.Second)
+			s.expect(s.write(s.a), nil)
+			s.check(s.d.stats().Replicas+s.d.stats().Recovering == 0, "a replica has reached d")
+		}
+		s.move(s.a, s.a, s.b, s.c)
+		s.until("the group to drop its learner", func() bool { return len(s.status(s.a).Config.Members) == 3 })
+		setDraining(false)
+		s.move(s.a, s.a, s.b, s.d)
+		s.until("d to get it after all", func() bool { return s.d.stats().Replicas == 1 })
+	})
+}

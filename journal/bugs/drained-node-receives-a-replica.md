@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** A node that is copying a replica is still draining, and a removal asks once more. `status.TestANodeIsNotDrainedWhileACopyIsOnItsWay` has the rule; the race itself was not reproduced.
 
-**What remains.** A move that was planned before the drain, and whose copy is first offered during the removal itself, can still arrive. A draining node could refuse new copies, but a group with nowhere else to go would then copy for ever.
+**The rest of the race.** A move that was planned before the drain, and whose copy was first offered during the removal itself, could still arrive, and so could a creation. Now a draining node that holds nothing
+takes no replica, from before it first reports that. It had been left because a group with nowhere else to go would copy for ever. But a refused offer copies nothing, and the group goes on with its voters until it is given another node.
+`sim.TestADrainedNodeTakesNoReplicaAndItsGroupGoesOn` has both.

@@ -145,6 +145,9 @@ func (sv *Survey) answerInquiry(_ context.Context, q inquiry) (*Report, error) {
 }
 
 func (sv *Survey) report(detail *account.Question) *Report {
+	if v := sv.members.View(); v != nil { // first, so that a node which reports that it is drained stays so
+		sv.Host.SetDraining(v.Self.State != topology.Active)
+	}
 	r := &Report{
 		Node: sv.Self.Name, Incarnation: sv.Host.Incarnation(), Stopping: sv.members.Stopping(),
 		Stats: sv.Host.Stats(), Census: sv.census.Load(), Rates: sv.traffic.Rates(),
