@@ -220,3 +220,29 @@ func TestALargeWriteHoldsUpNoSmallOnesWhileAFollowerIsOutrun(t *testing.T) {
 		t.Error("no second large write had to wait")
 	}
 }
+
+// The log turns over with another database's writes just as c has begun to pull it.
+func TestNoWriteWaitsForAFollowerThatHasYetToBeSentItsFile(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.limits.Chunk = 1 << 10
+		s.restart(s.nodes...)
+		s.makeLeader(s.a)
+		other := s.create(s.b, s.d, s.a)
+		s.c.crash(false)
+		s.outrun(s.db)
+		pulls, turned := 0, false
+		s.link(s.c, s.a).drops = func(frame string) bool {
+			pulls += strings.Count(frame, "Pull")
+			return pulls > 1 && !turned && strings.Contains(frame, "Pull")
+		}
+		s.c.boot()
+		s.until("c to pull twice", func() bool { return pulls > 1 })
+		s.turnLogOver(other)
+		turned = true
+		s.until("c to be level", func() bool {
+			s.check(!s.a.holdsWrites(), "writes are held for it")
+			return s.status(s.c).Applied == s.status(s.a).Applied
+		})
+		s.link(s.c, s.a).drops = nil
+	})
+}

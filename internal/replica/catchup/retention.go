@@ -33,6 +33,8 @@ type laggard struct {
 	// copying says that it was last sent a file, and unreadable that the file could not be read to its
 	// end: a pinned file is given up when too much of it has been rewritten.
 	copying, unreadable bool
+	// copied says that it has ever been sent one. Until then it may have lost its entries to other groups' writes.
+	copied bool
 
 	// chasing says that it has once failed to gain on the writes. Entries are slow to find in the log, so
 	// it gets one more try while the new ones are kept.
@@ -137,8 +139,9 @@ func (s *Sender) judge(l Leader, replica uint64, request wire.Pull) *laggard {
 	hasAllSent := !request.NeedFile && request.After >= f.after
 	progressed := hasAllSent && (f.copying || request.After > f.after)
 	reached := hasAllSent && request.After >= f.goal
+	f.copied = f.copied || f.copying
 	switch {
-	case f.unreadable || progressed && !s.logIsCheaper(l, request.After):
+	case f.unreadable || progressed && f.copied && !s.logIsCheaper(l, request.After):
 		if f.outrun && now >= f.until { // it was not waited for long enough
 			f.patience = min(2*f.patience, maxPatience)
 		}
