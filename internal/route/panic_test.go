@@ -15,10 +15,21 @@ import (
 // child is set for the process in which a test has its panic.
 const child = "FLOTILLA_TEST_PANICS"
 
+func TestAPanicInACallersCodeEndsOnlyItsCall(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.nodes["x"].Submit("db", write, func(database.Reply) { panic("a planted bug") })
+		beside := w.submit("x", "db", read)
+		time.Sleep(time.Second)
+		beside.is(database.OK)
+		w.submit("x", "db", read).is(database.OK)
+	})
+}
+
 func TestAPanicInTheRouterEndsNoProcess(t *testing.T) {
 	if os.Getenv(child) != "" {
 		simulate(t, func(w *world) {
-			w.nodes["x"].Submit("db", write, func(database.Reply) { panic("a planted bug") })
+			w.nodes["x"].SetCells(Cells{Home: func(string) int { panic("a planted bug") }})
+			w.submit("x", "db", write)
 			time.Sleep(time.Second)
 			w.submit("x", "db", read).is(database.OK)
 		})

@@ -21,6 +21,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -347,9 +348,20 @@ func (r *Router) unlock() {
 		c := next
 		next, c.next = c.next, nil
 		if c.finished {
-			r.handBack(c)
+			r.handBackSafely(c)
 			continue
 		}
 		r.submitHere(c)
 	}
+}
+
+// handBackSafely lets a panic in a caller's code end only that call, which no list has any more. The others that unlock
+// has taken would otherwise never be answered.
+func (r *Router) handBackSafely(c *call) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.log.Error("handing a reply back panicked", "panic", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	r.handBack(c)
 }
