@@ -176,3 +176,18 @@ func TestALargeCallIsHeldOnce(t *testing.T) {
 	runtime.KeepAlive(message)
 	runtime.KeepAlive(call)
 }
+
+func TestANameThatIsMadeUpReservesNothing(t *testing.T) {
+	secret, sign := newSecret(t)
+	f := start(t, Options{Secret: secret, Router: routerFunc(func(string, database.Call) database.Reply {
+		return database.Reply{Status: database.NoGroup}
+	})})
+	conn := f.connect("POST /db/none/v3/pipeline HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " +
+		sign(auth.Claims{Scope: auth.SQL}) + "\r\nContent-Length: 30000000\r\n\r\n")
+	check(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	check(t, err)
+	if response.StatusCode != http.StatusNotFound {
+		t.Errorf("got %s", response.Status)
+	}
+}

@@ -31,7 +31,11 @@ It was not run at full size, where the account may have checkpoints hurry sooner
 `admission.TestBodiesAndSocketsBorrowFromTheNodesOneAccount`, `files.TestPendingChangesMakeRoomBeforeWritesAreRefused`.
 
 **Cost.** Large calls are refused sooner when several kinds come together: a node of 3 GiB lends 640 MiB, and as little as 256 when it is busy.
-What is only measured is not refused by the account, and is seen one collection late. It has only its own limits, which would still
-not fit if all were reached at once.
+What is only measured is seen one collection late.
+
+**What was only measured** had just its own limits at first, and those did not fit together: 1.6 GB for connections, and [none that held](large-schemas-kill-a-node.md) for open databases. Both now give way while the account is exhausted.
+Connections beyond an eighth of the memory are not accepted then, and those that have kept the node waiting for a second are closed. Open databases are closed down to their twelfth.
+To lend each connection its worst case was rejected: 4,096 ordinary WebSockets would have left nothing for large calls. `memory.TestTheSharesThatAreNeverLoweredFitTheNode` adds up what never gives way, for nodes of 3 GiB and more,
+and `fastpath.TestConnectionsGiveWayWhileTheNodesMemoryIsExhausted` has the connections. No real node was filled with connections for this.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -121,7 +121,7 @@ func (b *Backup) forkPresent(ctx context.Context, source string, c Copy) (Restor
 	if err != nil {
 		return restored, fmt.Errorf("%w: %v", outcome.ErrNotApplied, err)
 	}
-	return restored, b.withFile(ctx, func(f *scratch) error {
+	return restored, b.withFileIn(ctx, b.View().HomeOf(c.Name), func(f *scratch) error {
 		export, _, err := b.o.Tenants.Export(ctx, tenants.Ref{Name: source, ID: r.Group})
 		if err != nil {
 			return err
@@ -166,7 +166,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 			return b.noteRevival(ctx, a, backup.Database{Name: c.Name, Group: group}, h.Group)
 		}
 	}
-	err = b.withFile(ctx, func(f *scratch) error {
+	err = b.withFileIn(ctx, b.View().HomeOf(c.Name), func(f *scratch) error {
 		reached, err := b.fetch(ctx, a, h.Database, at, since, f)
 		if err != nil {
 			return err
@@ -406,10 +406,16 @@ func (s *scratch) WriteAt(p []byte, off int64) (int, error) {
 }
 
 func (b *Backup) withFile(ctx context.Context, use func(*scratch) error) error {
-	if err := b.restores.Take(ctx); err != nil {
+	const noCell = -1
+	return b.withFileIn(ctx, noCell, use)
+}
+
+// withFileIn is for a file that becomes a database in a cell, which may be down.
+func (b *Backup) withFileIn(ctx context.Context, cell int, use func(*scratch) error) error {
+	if err := b.restores.Take(ctx, cell); err != nil {
 		return err
 	}
-	defer b.restores.Free()
+	defer b.restores.Free(cell)
 	f, err := disk.NewTemp(b.o.TempDir)
 	if err != nil {
 		return unreadable(err)

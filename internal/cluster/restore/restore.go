@@ -118,7 +118,7 @@ type Backup struct {
 	*members.Members
 	o        Options
 	space    *space.Space
-	restores work.Slots
+	restores *work.Shares[int]
 
 	changed work.Bell
 	saving  atomic.Pointer[saving] // nil while backup is off
@@ -144,7 +144,7 @@ type saving struct {
 // New must precede the start of the cluster's parts.
 func New(o Options) *Backup {
 	b := &Backup{
-		Members: o.Members, o: o, space: space.New(o.Members.Env), restores: make(work.Slots, maxRestores),
+		Members: o.Members, o: o, space: space.New(o.Members.Env), restores: work.NewShares[int](maxRestores),
 		changed: work.NewBell(), recoveries: make(chan func(context.Context), 1),
 	}
 	b.Subscribe(members.Events{Changed: func(_, _ *members.View) { b.changed.Ring() }})

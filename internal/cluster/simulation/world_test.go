@@ -42,6 +42,8 @@ const (
 
 // A world is the machines, their network, and the truth about every group.
 type world struct {
+	slowExports sync.Map // the groups whose exports last until their callers leave
+
 	secret      string // its fingerprint, for the nodes that start from now on
 	unknownCall string // no node serves it, as if they ran an earlier build
 

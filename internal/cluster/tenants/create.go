@@ -23,7 +23,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
-// Beyond these bounds, work queues at the node.
+// Beyond these bounds for one cell, work queues at the node.
 const (
 	maxCreates   = 32 // empty databases being created through it
 	maxImports   = 16 // files being uploaded to it, checked and sent on
@@ -89,12 +89,18 @@ func (cr *creation) run(ctx context.Context, db Ref, file io.Reader) error {
 	if file != nil {
 		queue = cr.imports
 	}
-	if err := queue.Take(ctx); err != nil {
+	cell := cr.members.View().HomeOf(db.Name)
+	if err := queue.Take(ctx, cell); err != nil {
 		return err
 	}
-	defer queue.Free()
+	defer queue.Free(cell)
 	defer cr.close()
-	if err := cr.reserve(ctx, db.Name); err != nil {
+	reserving, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	if err := cr.reserve(reserving, db.Name); err != nil {
+		if unanswered := reserving.Err() != nil && ctx.Err() == nil; unanswered {
+			queue.TurnAway(cell, fmt.Errorf("%w: the directory of cell %d does not answer", outcome.ErrNotApplied, cell))
+		}
 		return err
 	}
 	err := db.Check(cr.entry.ID()) // the reservation keeps that from changing
@@ -146,8 +152,6 @@ func (cr *creation) close() {
 }
 
 func (cr *creation) reserve(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
 	group := cr.newGroup()
 	for {
 		e, err := cr.directory.Reserve(ctx, name, group, cr.Self.Name)

@@ -4,6 +4,7 @@ package tenants
 
 import (
 	"context"
+	"io"
 	"sync"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 	callConfigure rpc.Method[setting, multiraft.Settings] = "configure"
 	callMark      rpc.Method[uint64, uint64]              = "mark"
 	callExport    rpc.Download[uint64]                    = "export"
+	callExportFor rpc.Download[exportOrder]               = "export-for"
 )
 
 // Parts are the others that Tenants works through.
@@ -51,7 +53,8 @@ type Tenants struct {
 	tempDir   string        // for imports
 	checkTime time.Duration // see database.CheckImport
 
-	creates, imports, exports work.Slots
+	creates, imports *work.Shares[int] // by cell
+	exports          *work.Shares[uint64]
 
 	creating sync.Map // the ids of the groups that this node is creating now
 
@@ -65,8 +68,8 @@ func New(p Parts, tempDir string, checkTime time.Duration) *Tenants {
 	return &Tenants{
 		Env: p.Members.Env, members: p.Members, directory: p.Members.Directory(), groups: p.Groups,
 		survey: p.Survey, janitor: p.Janitor, space: p.Space, tempDir: tempDir, checkTime: checkTime,
-		creates: make(work.Slots, maxCreates), imports: make(work.Slots, maxImports),
-		exports: make(work.Slots, maxExports),
+		creates: work.NewShares[int](maxCreates), imports: work.NewShares[int](maxImports),
+		exports: work.NewShares[uint64](maxExports),
 	}
 }
 
@@ -99,5 +102,8 @@ func (t *Tenants) Serve() {
 	})
 	callConfigure.Handle(p, t.configureHere)
 	callMark.Handle(p, h.Mark)
-	callExport.Handle(p, t.exportReplica)
+	callExportFor.Handle(p, t.exportReplica)
+	callExport.Handle(p, func(ctx context.Context, group uint64) (io.ReadCloser, int64, error) {
+		return t.exportReplica(ctx, exportOrder{Group: group})
+	})
 }
