@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -51,9 +52,6 @@ func (c *chain) RetrieveWithCredContext(cc *credentials.CredContext) (v credenti
 	if v, _ = new(credentials.EnvAWS).Retrieve(); v.SignerType.IsAnonymous() {
 		v, issuer, err = fromProfileOrRole()
 	}
-	if errors.Is(err, fs.ErrPermission) && role() != nil { // as where a service may not see its home directory
-		issuer, err = role(), nil
-	}
 	if err != nil {
 		return v, fmt.Errorf("%w: %v", ErrRefused, err)
 	}
@@ -86,52 +84,81 @@ func (c *chain) ask(issuer credentials.Provider, cc *credentials.CredContext) (c
 }
 
 // fromProfileOrRole returns fixed keys, or else who issues some. minio-go's reader of profiles takes only names in
-// lower case, and its errors quote the file.
+// lower case, cuts a secret at a '#', and quotes the file in its errors.
 func fromProfileOrRole() (keys credentials.Value, issuer credentials.Provider, _ error) {
-	home, _ := os.UserHomeDir()
 	name := cmp.Or(os.Getenv("AWS_PROFILE"), "default")
-	path := cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(home, ".aws", "credentials"))
-	profile, err := readSection(path, name)
-	if err != nil {
-		return keys, nil, err
-	}
-	keys = credentials.Value{
-		AccessKeyID:     profile["aws_access_key_id"],
-		SecretAccessKey: profile["aws_secret_access_key"],
-		SessionToken:    profile["aws_session_token"],
-		SignerType:      credentials.SignatureV4,
-	}
-	if keys.AccessKeyID != "" && keys.SecretAccessKey != "" {
-		return keys, nil, nil
-	}
 	section := "profile " + name
 	if name == "default" {
 		section = name
 	}
-	config, err := readSection(cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join(home, ".aws", "config")), section)
-	if err != nil {
+	credentialsFile := sharedFile{"AWS_SHARED_CREDENTIALS_FILE", "credentials"}
+	profile, err := credentialsFile.section(name)
+	if keys = fixedKeys(profile); err != nil || keys.SecretAccessKey != "" {
 		return keys, nil, err
 	}
-	if slices.ContainsFunc([]string{"credential_process", "sso_role_name", "aws_access_key_id"}, func(key string) bool {
-		return profile[key] != "" || config[key] != ""
-	}) {
+	config, err := sharedFile{"AWS_CONFIG_FILE", "config"}.section(section)
+	maps.Copy(config, profile)
+	switch keys = fixedKeys(config); {
+	case err != nil || keys.SecretAccessKey != "":
+		return keys, nil, err
+	case config["aws_access_key_id"] != "":
+		return keys, nil, fmt.Errorf("the profile %s has aws_access_key_id, and no aws_secret_access_key", name)
+	case config["sso_role_name"] != "":
 		return keys, new(credentials.FileAWSCredentials), nil
+	case config["credential_process"] != "":
+		return keys, &program{command: config["credential_process"], timeout: programTimeout}, nil
 	}
 	if issuer = role(); issuer == nil {
 		err = fmt.Errorf("there are no credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, put them under [%s] "+
-			"in %s, or for an instance's role set %s", name, path, metadataVariable)
+			"in %s, or for an instance's role set %s", name, credentialsFile.path(), metadataVariable)
 	}
 	return keys, issuer, err
 }
 
-func readSection(path, name string) (map[string]string, error) {
-	file, err := ini.LoadSources(ini.LoadOptions{Loose: true, InsensitiveKeys: true}, path)
-	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
-		return nil, err
-	} else if err != nil { // its text would quote the line
-		return nil, fmt.Errorf("%s is not a credentials file", path)
+// fixedKeys returns none unless a profile has both.
+func fixedKeys(profile map[string]string) credentials.Value {
+	unquoted := func(key string) string {
+		value := profile[key]
+		if last := len(value) - 1; last > 0 && value[0] == value[last] && strings.ContainsAny(value[:1], `"'`) {
+			return value[1:last]
+		}
+		return value
 	}
-	return file.Section(name).KeysHash(), nil
+	if profile["aws_access_key_id"] == "" {
+		return credentials.Value{}
+	}
+	return credentials.Value{
+		AccessKeyID:     unquoted("aws_access_key_id"),
+		SecretAccessKey: unquoted("aws_secret_access_key"),
+		SessionToken:    unquoted("aws_session_token"),
+		SignerType:      credentials.SignatureV4,
+	}
+}
+
+// A sharedFile is one of those that Amazon's tools keep in ~/.aws, unless a variable names another.
+type sharedFile struct{ variable, name string }
+
+func (f sharedFile) path() string {
+	home, _ := os.UserHomeDir()
+	return cmp.Or(os.Getenv(f.variable), filepath.Join(home, ".aws", f.name))
+}
+
+// section never returns a nil map. A role stands in for a file that a service may not see, unless somebody has named that.
+func (f sharedFile) section(name string) (map[string]string, error) {
+	options := ini.LoadOptions{
+		Loose: true, InsensitiveKeys: true, SpaceBeforeInlineComment: true, IgnoreContinuation: true, PreserveSurroundedQuote: true,
+	}
+	file, err := ini.LoadSources(options, f.path())
+	_, unreadable := errors.AsType[*fs.PathError](err)
+	switch {
+	case err == nil:
+		return file.Section(name).KeysHash(), nil
+	case errors.Is(err, fs.ErrPermission) && os.Getenv(f.variable) == "" && role() != nil:
+		err = nil
+	case !unreadable: // its text would quote the line
+		err = fmt.Errorf("%s is not a credentials file", f.path())
+	}
+	return map[string]string{}, err
 }
 
 // metadataVariable lets a node use its instance's role, so that no key lies on its disk. It has no default, so that a node
