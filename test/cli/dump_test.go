@@ -90,8 +90,8 @@ func TestDumpsImport(t *testing.T) {
 		strings.Replace(python, "COMMIT;", "ROLLBACK; -- due to errors", 1): ".recover",
 		"CREATE TABLE t (a);\n\nINSERT INTO u VALUES (1);":                  "line 3: no such table",
 		"CREATE TABLE t (a); DELETE FROM t\x00 WHERE a;":                    "NUL",
-		"CREATE TABLE t (a); VACUUM INTO '" + other + "';":                  "authoriz",
-		"CREATE TABLE t (a); ATTACH '" + other + "' AS o;":                  "authoriz",
+		"CREATE TABLE t (a); VACUUM INTO '" + other + "';":                  "names another file",
+		"CREATE TABLE t (a); ATTACH '" + other + "' AS o;":                  "names another file",
 		"BEGIN; COMMIT;": "creates nothing",
 		dumpOf(t, `CREATE TABLE t (a); INSERT INTO t (rowid, a) VALUES (2, 'rent'), (3, 'tax');
 			CREATE VIRTUAL TABLE f USING fts5(a, content=t); INSERT INTO f (f) VALUES ('rebuild')`): "--preserve-rowids",

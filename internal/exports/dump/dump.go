@@ -104,6 +104,8 @@ var (
 	ErrRollsBack   = errors.New("it rolls back, as sqlite3's dump of a damaged database does; try its .recover")
 )
 
+var errOtherFile = errors.New("it names another file, which an import does not touch; run the script with sqlite3, and import its result")
+
 // EndsInCommit reports, after Load, whether the dump shows that it was not cut between two statements.
 func (d *Dump) EndsInCommit() bool { return d.committed }
 
@@ -165,6 +167,10 @@ func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 		return errors.New("it has a NUL byte, so the file is damaged")
 	case sqlite.VerbOf([]byte(sql)) == sqlite.Rollback:
 		return ErrRollsBack
+	case sqlite.Outline(sql, 1)[0] == "ATTACH", sqlite.Outline(sql, 1)[0] == "VACUUM" && sqltext.HasKeyword(sql, "INTO"):
+		return errOtherFile
+	case sqlite.Outline(sql, 1)[0] == "VACUUM": // it would attach a file, and a new one needs none
+		return nil
 	case sqlite.Outline(sql, 1)[0] != "PRAGMA":
 		d.committed = sqlite.VerbOf([]byte(sql)) == sqlite.Commit
 	}

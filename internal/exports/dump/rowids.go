@@ -119,10 +119,11 @@ func (r *Replay) checkContent(ctx context.Context, o object, content string, ren
 	isContent := func(name string) bool { return sqltext.SameName(name, content) }
 	byRowID := slices.ContainsFunc(renumbered, isContent) &&
 		slices.Contains([]string{"", "ROWID", "_ROWID_", "OID"}, sqltext.Upper(schema.ContentRowIDOf(o.sql)))
-	byView := slices.ContainsFunc(r.objects, func(v object) bool {
-		return v.kind == "view" && isContent(v.name) && strings.Contains(sqltext.Upper(v.sql), "ROWID")
+	// A view or a virtual table may take its keys from any table's rowids.
+	isIndirect := slices.ContainsFunc(r.objects, func(v object) bool {
+		return isContent(v.name) && (v.kind == "view" || v.kind == "virtual")
 	})
-	if !byRowID && !byView {
+	if !byRowID && !isIndirect {
 		return nil
 	}
 	if err := r.checkIndex(ctx, o); err != nil {

@@ -1,6 +1,7 @@
 package dump
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -65,6 +66,31 @@ func TestNewRowIDsBesideAFilledVirtualTableMustBeAccepted(t *testing.T) {
 			if plain, accepted := checkRowIDs(t, sql); (plain != nil) != refused || accepted != nil {
 				t.Errorf("%s: %v; with the flag, %v", sql, plain, accepted)
 			}
+		}
+	}
+}
+
+func TestAViewOfAViewCanPassOnNewRowIDs(t *testing.T) {
+	t.Parallel()
+	const views = `CREATE VIEW w AS SELECT oid AS k, a FROM t; CREATE VIEW v AS SELECT k, a FROM w;
+		CREATE VIRTUAL TABLE f USING fts5(a, content=v, content_rowid=k);`
+	for indexedAs, refused := range map[string]bool{"1": false, "2": true} {
+		_, err := checkRowIDs(t, "CREATE TABLE t (a); INSERT INTO t VALUES ('rent');"+views+"INSERT INTO f (rowid, a) VALUES ("+indexedAs+", 'rent');")
+		if (err != nil) != refused {
+			t.Errorf("indexed as row %s: %v", indexedAs, err)
+		}
+	}
+}
+
+func TestAScriptMayVacuumButTouchesNoOtherFile(t *testing.T) {
+	t.Parallel()
+	other := filepath.Join(t.TempDir(), "other")
+	for last, want := range map[string]error{
+		"vacuum;": nil, "VACUUM main;": nil, "VACUUM INTO '" + other + "';": errOtherFile, "ATTACH '" + other + "' AS o;": errOtherFile,
+	} {
+		d := Recognize(strings.NewReader("BEGIN; CREATE TABLE t (a); COMMIT;" + last))
+		if err := d.Load(t.Context(), filepath.Join(t.TempDir(), "db")); !errors.Is(err, want) || !d.EndsInCommit() {
+			t.Errorf("%s: %v", last, err)
 		}
 	}
 }
