@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -39,9 +40,11 @@ const (
 		OR applied_at = (SELECT datetime(min(applied_at)) FROM libsql_flotilla_migrations)
 		AND name NOT IN (SELECT migration FROM libsql_flotilla_before)`
 	listRun = `SELECT name FROM libsql_flotilla_migrations WHERE applied_at NOT GLOB 'before *'`
-	// doubtTable marks a copy whose database has since been adopted, or is waiting for that.
+	// doubtTable marks a copy whose database has since been adopted, or is waiting for that. Beside a ledger, it says
+	// that nobody has stated what came before that.
 	doubtTable = "libsql_flotilla_unknown_past"
 	markDoubt  = "CREATE TABLE IF NOT EXISTS " + doubtTable + " (unused)"
+	findDoubt  = "SELECT name FROM sqlite_schema WHERE name = '" + doubtTable + "'"
 )
 
 // otherLedgers are the tables in which other tools record migrations, in lower case.
@@ -108,18 +111,18 @@ func Through(marks []Mark, last string) ([]Mark, error) {
 }
 
 func adopting(marks []Mark) []hrana.Statement {
-	return recording(marks, hrana.SQL(takeLock), hrana.SQL(startLedger), hrana.SQL("DROP TABLE IF EXISTS "+doubtTable))
+	return recording(marks, hrana.SQL(takeLock), hrana.SQL(startLedger))
 }
 
-// recording ends a transaction with some marks.
+// recording ends a transaction with some marks, and with them any doubt.
 func recording(marks []Mark, steps ...hrana.Statement) []hrana.Statement {
 	for _, mark := range marks {
 		steps = append(steps, hrana.SQL(writeAdopted, mark.Name, mark.Checksum))
 	}
-	return append(steps, hrana.SQL("COMMIT"))
+	return append(steps, hrana.SQL("DROP TABLE IF EXISTS "+doubtTable), hrana.SQL("COMMIT"))
 }
 
-// An Adoption says which migrations a database has had, in case it has tables and no ledger.
+// An Adoption says which migrations a database has had, in case it had tables before it had a ledger.
 type Adoption struct {
 	Database string `json:"database"`
 	Applied  []Mark `json:"applied"`
@@ -140,22 +143,24 @@ func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, err err
 		return false, err
 	}
 	ledger, err := m.ledger(ctx, db)
+	if err != nil {
+		return false, systemsql.Harmless(err)
+	}
 	lacking := slices.DeleteFunc(slices.Clone(a.Applied), func(m Mark) bool { return ledger[m.Name] != "" })
-	if err != nil || ledger != nil && len(lacking) == 0 {
+	steps := recording(lacking, hrana.SQL(takeLock)) // which fails if one has run meanwhile
+	unstated, err := m.isUnstated(ctx, db, ledger)
+	switch {
+	case err != nil || !unstated && (ledger == nil || len(lacking) == 0):
 		return false, systemsql.Harmless(err)
-	}
-	if tables, err := m.firstColumn(ctx, db, listTables); err != nil || len(tables) == 0 {
-		return false, systemsql.Harmless(err)
-	}
-	steps := adopting(a.Applied)
-	if ledger != nil {
+	case ledger == nil:
+		steps = adopting(a.Applied)
+	case !unstated:
 		if ran, err := m.firstColumn(ctx, db, listRun); err != nil || len(ran) > 0 {
 			return false, systemsql.Harmless(err)
 		} else if !a.Amend {
 			return false, fmt.Errorf("%w: an earlier --applied-through said that it has not had %s, which would therefore run. "+
 				"If that was a mistake, add --amend %s. If not, leave out --applied-through", cluster.ErrRefused, lacking[0].Name, db.Name)
 		}
-		steps = recording(lacking, hrana.SQL(takeLock)) // which fails if one has run meanwhile
 	}
 	_, err = m.exec(ctx, db, steps...)
 	if r, refused := err.(refusal); refused {
@@ -175,61 +180,71 @@ func (m *Migrator) firstColumn(ctx context.Context, db directory.Entry, sql stri
 	return texts, nil
 }
 
-// checkUnclaimed refuses nothing if the database has got a ledger meanwhile, and returns that. The tables that it has
-// found may then be the work of another visit.
-func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry, h history) (map[string]string, error) {
-	err := h.checkUnclaimed(db.Schema.PastUnknown(), func(sql string) ([]string, error) {
-		return m.firstColumn(ctx, db, sql)
-	})
-	if _, refused := err.(refusal); refused {
-		if ledger, err := m.ledger(ctx, db); ledger != nil || err != nil {
-			return ledger, err
-		}
+// isUnstated reports whether a database had tables before it had a ledger, and nobody has said which migrations it has had.
+func (m *Migrator) isUnstated(ctx context.Context, db directory.Entry, ledger map[string]string) (bool, error) {
+	query := listTables
+	if ledger != nil {
+		query = findDoubt
 	}
-	return nil, err
+	found, err := m.firstColumn(ctx, db, query)
+	return len(found) > 0, err
 }
 
-// checkUnclaimed refuses h for a database without a ledger, if something else has or may have migrated it.
-func (h history) checkUnclaimed(imported bool, firstColumn func(sql string) ([]string, error)) error {
+// checkUnclaimed refuses nothing if the database has got a ledger meanwhile, and returns that. The tables that it has
+// found may then be the work of another visit.
+func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry, h history) (ledger map[string]string, startsDoubt bool, err error) {
+	startsDoubt, err = h.checkUnclaimed(db.Schema.PastUnknown(), m.cluster.Allows(format.Fifth), func(sql string) ([]string, error) {
+		return m.firstColumn(ctx, db, sql)
+	})
+	if _, refused := err.(refusal); refused || startsDoubt {
+		if ledger, err := m.ledger(ctx, db); ledger != nil || err != nil {
+			return ledger, false, err
+		}
+	}
+	return nil, startsDoubt, err
+}
+
+// checkUnclaimed refuses h for a database without a ledger, if another tool has or may have migrated it. It also
+// reports whether its application may have.
+func (h history) checkUnclaimed(imported, comparesRows bool, firstColumn func(sql string) ([]string, error)) (startsDoubt bool, _ error) {
 	tables, err := firstColumn(listTables)
+	if err != nil || len(tables) == 0 {
+		return false, err
+	}
 	for _, table := range tables {
 		name := strings.ToLower(table)
 		if !slices.Contains(otherLedgers, name) || len(name) != len(table) {
 			continue
 		}
 		if rows, err := firstColumn("SELECT '' FROM " + name + " LIMIT 1"); err != nil {
-			return err
+			return false, err
 		} else if len(rows) > 0 {
-			return refusal(fmt.Sprintf("%s has migrated it (see its table %s)%s", leftAlone, name, adoptionAdvice))
+			return false, refusal(fmt.Sprintf("%s has migrated it (see its table %s)%s", leftAlone, name, adoptionAdvice))
 		}
 	}
-	if err != nil || len(tables) == 0 {
-		return err
-	}
-	marks, err := firstColumn("SELECT name FROM sqlite_schema WHERE name = '" + doubtTable + "'")
+	marks, err := firstColumn(findDoubt)
 	if err != nil {
-		return err
+		return false, err
 	} else if imported || len(marks) > 0 {
-		return refusal(leftAlone + " may have migrated it before its import" + adoptionAdvice)
+		return false, refusal(leftAlone + " may have migrated it before its import" + adoptionAdvice)
+	} else if !h.mayBeHistoryOf(tables) {
+		return false, nil
 	}
-	return h.checkOwnTables(tables, firstColumn)
+	return true, h.checkOwnTables(comparesRows)
 }
 
-// supposedLedger returns the ledger that a database without one has once it is adopted, if it is.
-func (m *Migrator) supposedLedger(ctx context.Context, db directory.Entry, h history, applied []Mark) (
+// supposedLedger returns the ledger that a database has once it is adopted, if it is.
+func (m *Migrator) supposedLedger(ctx context.Context, db directory.Entry, ledger map[string]string, applied []Mark) (
 	map[string]string, error) {
-	if applied == nil {
-		return m.checkUnclaimed(ctx, db, h)
+	if unstated, err := m.isUnstated(ctx, db, ledger); !unstated {
+		return ledger, err
 	}
-	tables, err := m.firstColumn(ctx, db, listTables)
-	if len(tables) == 0 {
-		return nil, err
-	}
-	ledger := map[string]string{}
+	supposed := map[string]string{}
 	for _, mark := range applied {
-		ledger[mark.Name] = mark.Checksum
+		supposed[mark.Name] = mark.Checksum
 	}
-	return ledger, nil
+	maps.Copy(supposed, ledger)
+	return supposed, nil
 }
 
 // A tally counts the databases that were left alone, in order of name.

@@ -26,6 +26,7 @@ const (
 	// The form of a row's time says under which rules its migration has run: only the earlier give whole seconds.
 	writeLedger  = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, datetime('now', 'subsec'))`
 	writeEarlier = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, datetime('now'))`
+	readRun      = `SELECT checksum FROM libsql_flotilla_migrations WHERE name = ? AND applied_at = datetime(applied_at, 'subsec')`
 	readEarlier  = `SELECT checksum FROM libsql_flotilla_migrations WHERE name = ? AND applied_at = datetime(applied_at)`
 
 	takeLock   = `BEGIN IMMEDIATE`
@@ -63,6 +64,8 @@ func (m *Migrator) exec(ctx context.Context, db directory.Entry, stmts ...hrana.
 	return results, asRefusal(err)
 }
 
+const sqlErrorPrefix = "SQLITE_ERROR: "
+
 func asRefusal(err error) error {
 	e, ok := errors.AsType[*hrana.Error](err)
 	switch {
@@ -71,6 +74,8 @@ func asRefusal(err error) error {
 	case strings.HasSuffix(e.Message, foreignKeysBroken):
 		return refusal("rows violate foreign keys after it; see PRAGMA foreign_key_check. Nothing " +
 			"cascades in a file that turns them off, rebuilds a table or has another tool's marks")
+	case strings.HasPrefix(e.Message, sqlErrorPrefix) && strings.Contains(e.Message, sqlite.RowsChanged):
+		return errChangesOwnRows(strings.ToValidUTF8(e.Message[len(sqlErrorPrefix):min(len(e.Message), maxRefusal/2)], ""))
 	case strings.Contains(e.Message, refillRefused):
 		return refusal("it empties a table as a rebuild would, and that would cascade to the table's " +
 			"children. To keep them, start the file with PRAGMA foreign_keys = OFF. To let them go, " +
@@ -120,7 +125,7 @@ func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 		if len(s.earlier.statements) > 0 {
 			write = writeEarlier
 		}
-		steps = append(steps, hrana.SQL(write, s.name, s.checksum))
+		steps = append(append(steps, s.first...), hrana.SQL(write, s.name, s.checksum))
 		body, check := s.earlier.steps(s.name)
 		if len(s.body.Steps) > 0 {
 			text, _ := json.Marshal(s.body)
@@ -193,10 +198,14 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 			if c, err = m.permit(ctx, db.Name, next, m.shared.get); err == nil {
 				err = c.checkDue(next.script, ledger)
 			}
+			startsDoubt := false
 			if err == nil && ledger == nil && i == 0 {
-				if ledger, err = m.checkUnclaimed(ctx, db, c.history); ledger != nil {
+				if ledger, startsDoubt, err = m.checkUnclaimed(ctx, db, c.history); ledger != nil {
 					return m.visit(ctx, db, h)
 				}
+			}
+			if err == nil {
+				next.script = c.guarded(next.script, startsDoubt)
 			}
 		}
 		if err == nil {
@@ -260,7 +269,7 @@ type Rehearsal struct {
 	Migrations []Migration `json:"migrations"`
 	// Applied, unless it is nil, is taken for that of an Adoption that comes first.
 	Applied []Mark `json:"applied,omitzero"`
-	// CheckOnly asks only whether the database's past lets them start. It runs none.
+	// CheckOnly asks only whether the database's past lets them run. They are tried only if its application may have run them.
 	CheckOnly bool `json:"check_only,omitempty"`
 }
 
@@ -286,8 +295,11 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 	}
 	whole := c.with(r.Migrations)
 	ledger, err := m.ledger(ctx, db)
-	if err == nil && ledger == nil {
-		ledger, err = m.supposedLedger(ctx, db, whole.history, r.Applied)
+	startsDoubt := false
+	if err == nil && ledger == nil && r.Applied == nil {
+		ledger, startsDoubt, err = m.checkUnclaimed(ctx, db, whole.history)
+	} else if err == nil && r.Applied != nil {
+		ledger, err = m.supposedLedger(ctx, db, ledger, r.Applied)
 	}
 	var pending []script
 	for _, migration := range r.Migrations {
@@ -295,6 +307,9 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 			s, err := c.meaning(migration)
 			if err != nil {
 				return outcome, err
+			}
+			if r.Applied == nil { // or else the past is stated
+				s = whole.guarded(s, startsDoubt && len(pending) == 0)
 			}
 			pending, outcome.Pending = append(pending, s), append(outcome.Pending, s.name)
 		} else if !slices.Contains(migration.spellings(), had) {
@@ -304,7 +319,7 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 	for i := 0; err == nil && i < len(pending); i++ {
 		err = whole.checkDue(pending[i], ledger)
 	}
-	if err == nil && len(pending) > 0 && !r.CheckOnly {
+	if err == nil && len(pending) > 0 && (!r.CheckOnly || startsDoubt) {
 		steps, covered := transaction(pending...)
 		outcome.Untried = outcome.Pending[covered:]
 		_, err = m.exec(ctx, db, append(steps, hrana.SQL(checkDeferred), hrana.SQL("ROLLBACK"))...)

@@ -31,11 +31,18 @@ const (
 // rules keeps those.
 func (m *Migrator) accept(ctx context.Context, file Migration) (text string, _ error) {
 	if file.read(parseEarlier).invalid == nil {
-		if had, err := m.hadEarlier(ctx, file); had || err != nil {
+		if had, err := m.wasHad(ctx, file, readEarlier); had || err != nil {
 			return file.SQL, err
 		}
 	}
-	s := file.read(parse)
+	s := file.read(parseNew)
+	if s.invalid != nil { // an earlier release may have run it, all of it
+		if had, err := m.wasHad(ctx, file, readRun); err != nil {
+			return "", err
+		} else if had {
+			s = file.read(parse)
+		}
+	}
 	if s.invalid == nil && s.needsFourth && !m.cluster.Allows(format.Fourth) {
 		return "", fmt.Errorf("%w migration %q: a node of the earlier build would refuse it, for its BEGIN, a TEMP table, a comment "+
 			"or having no statement. It can run as it is after 'flotilla cluster upgrade'", cluster.ErrInvalid, file.Name)
@@ -43,14 +50,15 @@ func (m *Migrator) accept(ctx context.Context, file Migration) (text string, _ e
 	return rulesMark + file.SQL, s.check()
 }
 
-func (m *Migrator) hadEarlier(ctx context.Context, file Migration) (bool, error) {
+// wasHad reports whether a query of a few databases' ledgers finds the file's checksum under its name.
+func (m *Migrator) wasHad(ctx context.Context, file Migration, query string) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	sample, _, err := m.cluster.Directory().List(ctx, "", Sampled)
 	sums := file.spellings()
 	var had atomic.Bool
 	work.Each(sample, Sampled, func(_ int, db directory.Entry) {
-		results, err := m.exec(ctx, db, hrana.SQL(readEarlier, file.Name))
+		results, err := m.exec(ctx, db, hrana.SQL(query, file.Name))
 		if err != nil {
 			return
 		}

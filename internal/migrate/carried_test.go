@@ -30,14 +30,14 @@ func TestOnlyARunUnderTheEarlierRulesIsTakenForOne(t *testing.T) {
 		m, f := Migration{"1", table}, startFleet(t)
 		f.old = old
 		f.create("ran", noTable)
-		f.create("adopted", table)
+		f.createUnstated("adopted", table)
 		must(f.Adopt(t.Context(), Adoption{Database: "adopted", Applied: []Mark{{m.Name, m.checksum()}}}))
 		must(0, f.submit(m.Name, m.SQL))
 		f.workUntilVisited()
-		if had := must(f.hadEarlier(t.Context(), m)); had != old {
+		if had := must(f.wasHad(t.Context(), m, readEarlier)); had != old {
 			t.Errorf("ran before the upgrade: %v, but taken for that: %v", old, had)
 		}
-		if must(f.hadEarlier(t.Context(), Migration{m.Name, quotedString})) {
+		if must(f.wasHad(t.Context(), Migration{m.Name, quotedString}, readEarlier)) {
 			t.Error("other SQL under its name is taken for carried")
 		}
 	}

@@ -87,7 +87,13 @@ func (f *fleet) found(name string) uint64 {
 	return must(group, f.host.Found(f.t.Context(), group, config, nil, true))
 }
 
+// create makes a database whose operator has said that it has had no migration.
 func (f *fleet) create(name, sql string) {
+	f.createUnstated(name, sql)
+	must(f.Adopt(f.t.Context(), Adoption{Database: name, Applied: []Mark{}}))
+}
+
+func (f *fleet) createUnstated(name, sql string) {
 	ctx, group := f.t.Context(), f.found(name)
 	must(f.names.Reserve(ctx, name, group, "n"))
 	must(f.Exec(ctx, must(f.names.Publish(ctx, name, group, []string{"n"}, 1, 0)), hrana.SQL(sql)))
@@ -237,6 +243,7 @@ func TestALateCorrectionSparesAMigrationThatHasSinceRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	must(f.Exec(ctx, must(f.find(ctx, "odd")), hrana.SQL(table)))
+	must(f.Adopt(ctx, Adoption{Database: "odd", Applied: []Mark{}}))
 	must(0, f.retry(ctx, must(f.store.historyTo(ctx, "1"))))
 	f.work()
 	if f.detained(); !f.listing().Has(Migration{"1", insert}) {

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
@@ -42,7 +44,7 @@ type Migration struct {
 }
 
 // Check reports, as cluster.ErrInvalid, why m could never be applied as it is written.
-func (m Migration) Check() error { return m.read(parse).check() }
+func (m Migration) Check() error { return m.read(parseNew).check() }
 
 // Blank reports whether the file lacks even a comment.
 func (m Migration) Blank() bool {
@@ -54,13 +56,14 @@ func (m Migration) checksum() string { return fmt.Sprintf("%x", sha256.Sum256([]
 const byteOrderMark = "\uFEFF"
 
 // spellings returns the checksums that the file has as other editors and checkouts save it: with LF
-// or CRLF, and with or without a byte order mark. The first is its own.
+// or CRLF, and with or without a byte order mark. It also has those from before it got a noUndoMark. The first is its own.
 func (m Migration) spellings() []string {
 	sums := []string{m.checksum()}
 	unix := strings.ReplaceAll(strings.TrimPrefix(m.SQL, byteOrderMark), "\r\n", "\n")
-	for _, sql := range []string{unix, strings.ReplaceAll(unix, "\n", "\r\n")} {
-		sums = append(sums,
-			Migration{SQL: sql}.checksum(), Migration{SQL: byteOrderMark + sql}.checksum())
+	for _, unix := range slices.Compact([]string{unix, noUndoLine.ReplaceAllString(unix, "")}) {
+		for _, sql := range []string{unix, strings.ReplaceAll(unix, "\n", "\r\n")} {
+			sums = append(sums, Migration{SQL: sql}.checksum(), Migration{SQL: byteOrderMark + sql}.checksum())
+		}
 	}
 	return sums
 }
@@ -71,12 +74,13 @@ type script struct {
 	checksum    string
 	spellings   []string // see Migration.spellings
 	body        sqlite.Migration
-	earlier     earlierBody // in its place, if the cluster has accepted it under the earlier rules
-	hasPragma   bool        // among its statements
-	vacuums     bool        // and does nothing else
-	follows     string      // see followsMark
-	needsFourth bool        // a node that cannot serve format.Fourth would take it for invalid
-	invalid     error       // why no further database may get it
+	earlier     earlierBody       // in its place, if the cluster has accepted it under the earlier rules
+	first       []hrana.Statement // what must run ahead of it in one database
+	hasPragma   bool              // among its statements
+	vacuums     bool              // and does nothing else
+	follows     string            // see followsMark
+	needsFourth bool              // a node that cannot serve format.Fourth would take it for invalid
+	invalid     error             // why no further database may get it
 	// copied says that it is from a shard's copy, which then also says whether it may run.
 	copied bool
 }
@@ -148,6 +152,11 @@ var (
 	placeholder    = regexp.MustCompile(`\$\{[^}\n]+\}`)
 )
 
+// parseNew is parse for a file that has yet to be accepted.
+func parseNew(s *script, m Migration) error {
+	return cmp.Or(m.checkNoUndoHalf(), parse(s, m))
+}
+
 // parse has today's rules: see journal/decisions/migration-rules.md.
 func parse(s *script, m Migration) error {
 	if at := placeholder.FindStringIndex(m.SQL); at != nil && styleOf(m.Name) == flywayStyle {
@@ -164,13 +173,8 @@ func parse(s *script, m Migration) error {
 	}
 	earlier, err := file.statements()
 	hasScratch := makeScratchOrdinary(statements)
-	s.needsFourth = err != nil || len(earlier) != len(statements) || hasScratch
-	for _, c := range file.doubtfulComments() {
-		if s.needsFourth = true; !file.accountsForUndo(m) && !c.isHarmless(statements) {
-			return fmt.Errorf("line %d looks like the start of an undo half, which would run too; "+
-				"remove that half, or else reword %.60q", c.line, strings.TrimSpace(c.text))
-		}
-	}
+	s.needsFourth = err != nil || len(earlier) != len(statements) || hasScratch ||
+		slices.ContainsFunc(statements, func(s statement) bool { return slices.ContainsFunc(s.comments, comment.speaksOfUndoing) })
 	if s.vacuums = len(statements) == 1 && isVacuum(statements[0].sql); s.vacuums {
 		return nil
 	}

@@ -1,19 +1,34 @@
 package migrate
 
 import (
-	"cmp"
 	"fmt"
-	"math"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// An application that made a database's tables may have run the files too, and left no record. That matters only if
-// a second run could pass, and change rows. See journal/decisions/unknown-past.md.
+// An application that made a database's tables may have run the files too, and left no record. If they look it, then until the
+// operator states that past, a file must leave the rows as it has found them. A column that the database did not come with ends this too:
+// the application cannot have got that far. See journal/decisions/migrations-by-effect.md.
+
+const (
+	// listColumns has TABLE.COLUMN for each that listTables has.
+	listColumns = `SELECT upper(t.name) AS owner, upper(t.name || '.' || c.name) AS name
+		FROM (` + listTables + ` AND rootpage > 0) AS t, pragma_table_info(t.name) AS c`
+	// noteColumns fills doubtTable with those that the database came with.
+	noteColumns = `INSERT INTO ` + doubtTable + ` SELECT name FROM (` + listColumns + `)`
+	isInDoubt   = `SELECT 1 FROM ` + doubtTable
+)
+
+// lacksProof returns a query with a row if a database is in doubt, and has no new column but those that may be fleeting.
+func lacksProof(fleeting []string) string {
+	list := strings.Join(fleeting, ",")
+	return isInDoubt + ` WHERE NOT EXISTS (SELECT 1 FROM (` + listColumns + `)
+		WHERE name NOT IN ` + doubtTable + ` AND name NOT IN (` + list + `) AND owner NOT IN (` + list + `))`
+}
 
 // byItsApplication follows leftAlone in the refusal of such a database.
 const byItsApplication = " or its application may have migrated it"
@@ -23,94 +38,94 @@ func (o Outcome) MadeByItsApplication() bool {
 	return strings.HasPrefix(o.Error, leftAlone+byItsApplication)
 }
 
-// HarmfulTwice reports whether a second run of a folder could pass, and change rows.
-func HarmfulTwice(files []Migration) bool {
-	h := new(catalog).with(files).history
-	anyDatabase := func(string) []string { return []string{""} } // a column that no file names
-	return len(h.tablesMadeOrFound()) > 0 && h.harmfulTwice(anyDatabase) != ""
+func errChangesOwnRows(what string) error {
+	return refusal(fmt.Sprintf("%s%s with these files: it had tables and no record, and %s%s", leftAlone, byItsApplication, what, adoptionAdvice))
 }
 
-// checkOwnTables refuses a database without a ledger, if h may be the history that it has had.
-func (h history) checkOwnTables(tables []string, firstColumn func(sql string) ([]string, error)) error {
-	made := h.tablesMadeOrFound()
-	i := slices.IndexFunc(tables, func(table string) bool { return made[sqltext.Upper(table)] })
-	if i < 0 {
-		return nil
+// MayChangeRows reports whether any of the files has a statement that could.
+func MayChangeRows(files []Migration) bool {
+	return slices.ContainsFunc(files, func(m Migration) bool { return m.read(parse).mayChangeRows() })
+}
+
+func (s script) effects() (all []effect) {
+	for _, sql := range s.statements() {
+		all = append(all, effectOf(sql))
 	}
-	if last := h[0].follows; last != "" && last != NoMigration {
-		return refusal(fmt.Sprintf("%s%s: it has the table %.100s, but no record of %s, up to which %s replaces migrations. "+
+	return all
+}
+
+func (s script) mayChangeRows() bool {
+	return slices.ContainsFunc(s.effects(), func(e effect) bool { return e.changesRows() || e.takesAway() })
+}
+
+// mayBeHistoryOf reports whether h makes one of a database's tables, or begins with a file that is written to run
+// again and again, as one is that nothing keeps a record of. Other files only build on the tables.
+func (h history) mayBeHistoryOf(tables []string) bool {
+	makesOne := func(e effect) bool {
+		isOne := func(table string) bool { return sqltext.SameName(table, e.object) }
+		return e.table && e.column == "" && (e.action == makes || e.action == renames) && slices.ContainsFunc(tables, isOne)
+	}
+	isRepeatable := func(sql string) bool {
+		return slices.ContainsFunc([]string{"EXISTS", "IGNORE", "CONFLICT", "REPLACE"}, func(k string) bool { return sqltext.HasKeyword(sql, k) })
+	}
+	return len(h) > 0 && slices.ContainsFunc(h[0].statements(), isRepeatable) ||
+		slices.ContainsFunc(h, func(r record) bool { return slices.ContainsFunc(r.effects(), makesOne) })
+}
+
+// checkOwnTables refuses h for a database whose history it may be, where a run of its files could not tell.
+// comparesRows says that every node can.
+func (h history) checkOwnTables(comparesRows bool) error {
+	if h[0].follows != "" && h[0].follows != NoMigration {
+		return refusal(fmt.Sprintf("%s%s: it has tables, but no record of %s, up to which %s replaces migrations. "+
 			"Make the changes that it lacks by hand, and then use 'flotilla migrate --applied-through none'",
-			leftAlone, byItsApplication, tables[i], last, h[0].name))
+			leftAlone, byItsApplication, h[0].follows, h[0].name))
 	}
-	var err error
-	harmful := h.harmfulTwice(func(table string) []string {
-		columns, failed := firstColumn("SELECT name FROM pragma_table_info('" + strings.ReplaceAll(table, "'", "''") + "')")
-		err = cmp.Or(err, failed)
-		return columns
-	})
-	if err != nil || harmful == "" {
-		return err
-	}
-	return refusal(fmt.Sprintf("%s%s with these files: it has their table %.100s, and %s must not run twice%s",
-		leftAlone, byItsApplication, tables[i], harmful, adoptionAdvice))
-}
-
-// harmfulTwice returns a migration that could change rows in a database that has had it, or nothing. A statement
-// that adds something without IF NOT EXISTS stops a second run before that, unless something is taken away later.
-// The first may rebuild tables as they are, and add the rows that are missing: the manual has it written for the databases
-// that exist.
-func (h history) harmfulTwice(columns columnsOf) string {
-	stopped := false
-	for i, r := range h {
-		first, rebuilds := i == 0, false
-		for _, sql := range r.statements() {
-			switch words := sqlite.Outline(sql, math.MaxInt); {
-			case len(words) == 0, first && addsMissingRows(sql, words):
-			case takesAway(words) && first && stopped:
-				rebuilds = true
-			case takesAway(words), changesRows.MatchString(words[0]) && !stopped:
-				return r.name
-			case words[0] == "ALTER" && slices.Contains(words, "ADD"), words[0] == "CREATE" && !isConditional(words):
-				stopped = true
-			}
-		}
-		if rebuilds && rebuildHarms(r.statements(), columns) {
-			return r.name
-		}
-		stopped = stopped && !rebuilds // a rebuild passes any number of times
-	}
-	return ""
-}
-
-var unlessPresent = regexp.MustCompile(`^INSERT OR IGNORE | DO NOTHING\b| WHERE NOT EXISTS `)
-
-// addsMissingRows reports whether a statement is to rows what IF NOT EXISTS is to tables.
-func addsMissingRows(sql string, words []string) bool {
-	return onlyInserts(sql) && unlessPresent.MatchString(strings.Join(words, " "))
-}
-
-// takesAway reports whether a statement drops or renames a table or a column.
-func takesAway(words []string) bool {
-	return starts(words, "DROP", "TABLE") ||
-		words[0] == "ALTER" && (slices.Contains(words, "DROP") || slices.Contains(words, "RENAME"))
-}
-
-// isConditional reports whether a CREATE can pass twice. That of anything but a table may follow its DROP.
-func isConditional(words []string) bool {
-	return !starts(words, "CREATE", "TABLE") || starts(words, "CREATE", "TABLE", "IF", "NOT")
-}
-
-// tablesMadeOrFound returns those that h creates without failing if they exist, in upper case.
-func (h history) tablesMadeOrFound() map[string]bool {
-	made, cleared := map[string]bool{}, map[string]bool{}
 	for _, r := range h {
-		for _, sql := range r.statements() {
-			if words := sqlite.Outline(sql, math.MaxInt); starts(words, "DROP", "TABLE", "IF", "EXISTS") {
-				cleared[tableName(words[2:])] = true
-			} else if starts(words, "CREATE", "TABLE") && (isConditional(words) || cleared[tableName(words[2:])]) {
-				made[tableName(words[2:])] = true
-			}
+		if uncompared := !comparesRows || len(r.earlier.statements) > 0; uncompared && r.mayChangeRows() {
+			return errChangesOwnRows(r.name + " could change its rows")
 		}
 	}
-	return made
+	return nil
+}
+
+// guarded returns a script of h that fails if it changes the rows of a database whose past is in doubt. With startsDoubt,
+// it is the first of such a database.
+func (h history) guarded(s script, startsDoubt bool) script {
+	if startsDoubt {
+		s.first = []hrana.Statement{hrana.SQL(markDoubt), hrana.SQL(noteColumns)}
+	}
+	if !s.mayChangeRows() {
+		return s
+	}
+	// An application's schema may grow from release to release, so what the first file adds proves nothing about that file.
+	keep := sqlite.RowCheck{Before: isInDoubt, After: isInDoubt, File: s.name}
+	if !startsDoubt {
+		keep.After = lacksProof(h[h.index(s.name)+1:].takenAway())
+		if !slices.ContainsFunc(s.effects(), effect.takesAway) {
+			keep.Before = keep.After
+		}
+	}
+	s.body.KeepsRows = &keep
+	return s
+}
+
+// takenAway returns the tables and columns that a database may lack because it has had h, as strings in SQL.
+func (h history) takenAway() (names []string) {
+	for _, r := range h {
+		for _, e := range r.effects() {
+			name := e.object + "." + e.column
+			switch {
+			case !e.takesAway():
+				continue
+			case e.dropsObject():
+				name = e.object
+			case e.action == renames && e.column == "":
+				name = e.was
+			case e.action == renames:
+				name = e.object + "." + e.was
+			}
+			names = append(names, "'"+strings.ReplaceAll(sqltext.Upper(name), "'", "''")+"'")
+		}
+	}
+	return names
 }

@@ -136,7 +136,7 @@ func TestAFreshStartIsOnlyForDatabasesThatHaveAllThatItReplaces(t *testing.T) {
 			t.Parallel()
 			f, ctx := startFleet(t), t.Context()
 			for name, had := range map[string][]Migration{"level": {one, two}, "behind": {one}} {
-				f.create(name, table)
+				f.createUnstated(name, table)
 				must(f.Adopt(ctx, Adoption{Database: name, Applied: Listing{}.Marks(had)}))
 			}
 			f.create("new", noTable)

@@ -12,6 +12,8 @@ import (
 type statement struct {
 	sql           string
 	outline       string // its first words, as sqlite.Outline gives them
+	effect        effect
+	comments      []comment // ahead of it, or of a BEGIN or COMMIT just before
 	line          int
 	inTransaction bool // under the file's own tool
 }
@@ -48,7 +50,8 @@ func (u upward) statements() ([]statement, error) { return u.statementsIn(toolsT
 
 // statementsIn leaves out the BEGINs and COMMITs that a rule allows. Our transaction stands for those.
 func (u upward) statementsIn(rule transactionRule) (all []statement, _ error) {
-	for _, section := range u.sections {
+	var comments []comment
+	for n, section := range u.sections {
 		statements, err := split(section.sql)
 		if err != nil {
 			return nil, err
@@ -58,16 +61,18 @@ func (u upward) statementsIn(rule transactionRule) (all []statement, _ error) {
 			outlines[i] = outlineOf(sql)
 		}
 		mayControl, startsInside := rule(u, section, outlines)
-		text, at, inTransaction := []byte(section.sql), 0, startsInside
+		text, at, inTransaction := []byte(section.sql+statementEnd), 0, startsInside
 		for i, sql := range statements {
 			start, end := sqlite.Cut(text[at:])
+			comments = append(comments, section.commentsIn(at, at+start, n == 0 && i == 0)...)
 			switch {
 			case mayControl && !inTransaction && begins.MatchString(outlines[i]):
 				inTransaction = true
 			case mayControl && inTransaction && commits.MatchString(outlines[i]):
 				inTransaction = false
 			default:
-				all = append(all, statement{sql, outlines[i], section.lineAt(at + start), inTransaction})
+				all = append(all, statement{sql, outlines[i], effectOf(sql), comments, section.lineAt(at + start), inTransaction})
+				comments = nil
 			}
 			at += end
 		}

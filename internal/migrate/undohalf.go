@@ -10,36 +10,75 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// A file may have an undo half under a mark that is not known. But a comment may also speak of undoing and begin
-// none, as "Reverse lookup" does above an index.
+// Any comment may be some tool's mark of an undo half, in any language. So a new file is refused if a statement could
+// undo one on the other side of a comment. See journal/decisions/migrations-by-effect.md.
 
-// A comment is one line of one.
-type comment struct {
-	text string
-	line int
-}
+// noUndoMark is the line by which a file says that it has no undo half. It is no part of the file's identity.
+const noUndoMark = "-- flotilla:no-undo"
 
-// doubtfulComments returns those ahead of a statement that speak of undoing. One inside a statement begins no half.
-func (u upward) doubtfulComments() (found []comment) {
-	first := true
-	for _, s := range u.sections {
-		text := []byte(s.sql + statementEnd)
-		for at := 0; ; first = false {
-			start, end := sqlite.Cut(text[at:])
-			if end == 0 {
-				break
+var noUndoLine = regexp.MustCompile(`(?im)^[ \t]*--[ \t]*flotilla[ \t]*:[ \t]*no-undo[ \t]*(\r?\n|\z)`)
+
+// checkNoUndoHalf is for a file that no database has had. A stricter rule must not take an accepted one from new databases.
+func (m Migration) checkNoUndoHalf() error {
+	file, err := readMarks(m.SQL)
+	if err != nil {
+		return err
+	}
+	statements, err := file.statementsIn(anyTransactions)
+	if err != nil || file.hasDown { // its tool's own mark says where the half is
+		return err
+	}
+	// These tools have no undo half inside a file, so their users' comments may well speak of undoing.
+	toolHasNone := styleOf(m.Name) == upDownStyle || prismaStep.MatchString(m.SQL)
+	for i, s := range statements {
+		for _, c := range s.comments {
+			if !toolHasNone && !c.isGenerated() && c.speaksOfUndoing() && !onlyAdds(statements[i:], statements[:i]) {
+				return fmt.Errorf("line %d looks like the start of an undo half, which would run too; "+
+					"remove that half, or else reword %.60q", c.line, c.text)
 			}
-			next := at + end
-			for line := range strings.Lines(string(text[at : at+start])) {
-				if mayBeginUndo(line, first) {
-					found = append(found, comment{line, s.lineAt(at)})
-				}
-				at += len(line)
-			}
-			at = next
 		}
 	}
+	if r, found := firstReversal(statements); found && !noUndoLine.MatchString(strings.TrimPrefix(m.SQL, byteOrderMark)) {
+		return fmt.Errorf("line %d could undo line %d, so the comment between them may begin an undo half, which would run too; "+
+			"remove that half, or add the line '%s' if all of the file is to run", r.later, r.earlier, noUndoMark)
+	}
+	return nil
+}
+
+// A comment is one line of one that stands ahead of a statement. One inside a statement begins no half.
+type comment struct {
+	text  string
+	line  int
+	first bool // it stands ahead of the whole file
+}
+
+// commentsIn returns those between two offsets of a section.
+func (s section) commentsIn(from, to int, first bool) (found []comment) {
+	for line := range strings.Lines(s.sql[from:to]) {
+		if text := strings.Trim(line, "; \t\r\n"); text != "" {
+			found = append(found, comment{text, s.lineAt(from), first})
+		}
+		from += len(line)
+	}
 	return found
+}
+
+func (s statement) mayBeginHalf() bool {
+	return slices.ContainsFunc(s.comments, func(c comment) bool { return !c.isGenerated() })
+}
+
+var (
+	// Prisma heads each step so.
+	prismaStep = regexp.MustCompile(`(?m)^\x{FEFF}?-- (Create|Alter|Drop|Redefine)(Tables?|Index)\r?$`)
+	// Atlas heads each with one of these sentences, in which Q stands for a quoted name.
+	atlasStep = regexp.MustCompile(strings.ReplaceAll(`(?i)^-- ((create|drop) Q (table|view)( after copying rows)?|`+
+		`(create|add|drop) (index|column|trigger) Q( (to|from) table: Q)?|copy rows from old table Q to new temporary table Q|`+
+		`rename (temporary table Q|a (table|column) from Q) to Q|(disable|enable back) the enforcement of foreign-keys constraints)$`,
+		"Q", `"[^"]*"`))
+)
+
+func (c comment) isGenerated() bool {
+	return prismaStep.MatchString(c.text) || atlasStep.MatchString(c.text) || noUndoLine.MatchString(c.text)
 }
 
 var (
@@ -51,19 +90,31 @@ var (
 	pointsOn = regexp.MustCompile(`\b(above|below|following|follows|half|here|section|migration|script)\b`)
 )
 
-// mayBeginUndo reports whether a line of comment speaks of undoing, other than in passing. Ahead of a
-// file's first statement it may well say what earlier file this one reverts.
-func mayBeginUndo(comment string, first bool) bool {
-	words := word.FindAllString(comment, -1)
+// speaksOfUndoing reports whether a comment does, other than in passing. Ahead of a file's first statement it may well
+// say what earlier file this one reverts. Words only ever make the rule stricter.
+func (c comment) speaksOfUndoing() bool {
+	words := word.FindAllString(c.text, -1)
 	text := strings.ToLower(strings.Join(words, " "))
 	switch at := undoWord.FindStringIndex(text); {
 	case at == nil:
 		return false
-	case first:
+	case c.first:
 		return len(words) <= 3
 	default:
 		return len(words) <= 5 || at[0] == 0 || pointsOn.MatchString(text)
 	}
+}
+
+// onlyAdds reports whether statements remove and change nothing, and add nothing to what earlier ones have changed.
+func onlyAdds(statements, earlier []statement) bool {
+	return !slices.ContainsFunc(statements, func(s statement) bool {
+		touches := func(e statement) bool {
+			sameObject := e.effect.object == s.effect.object || e.effect.was == s.effect.object
+			return sameObject && e.effect.action != makes && (s.effect.column == "" || e.effect.action == removes)
+		}
+		adds := s.effect.action == makes || s.effect.action == inserts
+		return s.effect.action != 0 && (!adds || slices.ContainsFunc(earlier, touches))
+	})
 }
 
 // checkNotUndone refuses a file that makes sure of a table and then drops it unused, as only an undo half would.
@@ -83,61 +134,4 @@ func checkNotUndone(statements []statement) error {
 		}
 	}
 	return nil
-}
-
-var (
-	// Prisma heads each step so, and has no undo halves.
-	prismaStep = regexp.MustCompile(`(?m)^\x{FEFF}?-- (Create|Alter|Drop|Redefine)(Tables?|Index)\r?$`)
-	// Atlas heads each step with a sentence that quotes its table.
-	atlasStep = regexp.MustCompile(`(?i)^--\s*(create|add|drop|copy|rename)\b[^"]*"`)
-	quoted    = regexp.MustCompile(`"[^"]*"`)
-)
-
-// accountsForUndo reports whether a file's own tool says where its undo half is, or that it has none.
-func (u upward) accountsForUndo(m Migration) bool {
-	return u.hasDown || styleOf(m.Name) == upDownStyle || prismaStep.MatchString(m.SQL)
-}
-
-// isHarmless reports whether a comment that mayBeginUndo has found cannot begin one.
-func (c comment) isHarmless(statements []statement) bool {
-	if atlasStep.MatchString(strings.TrimSpace(c.text)) && !mayBeginUndo(quoted.ReplaceAllString(c.text, ""), false) {
-		return true
-	}
-	// To undo is to remove or change something, or else to put back what was removed, or to add rows that offset others.
-	changed := map[string]bool{}
-	for _, s := range statements {
-		words := sqlite.Outline(s.sql, math.MaxInt)
-		name, adds := s.adds(words)
-		switch {
-		case s.line >= c.line && (!adds || changed[name]):
-			return false
-		case !adds:
-			for _, word := range words {
-				changed[word] = true
-			}
-		case s.line < c.line && onlyInserts(s.sql):
-			changed[name] = true
-		}
-	}
-	return true
-}
-
-// adds returns the object or column that a statement makes, or the table that it fills, if it does no more.
-func (s statement) adds(words []string) (name string, adds bool) {
-	after := func(keywords ...string) []string {
-		return words[1+slices.IndexFunc(words, func(word string) bool { return slices.Contains(keywords, word) }):]
-	}
-	switch {
-	case starts(words, "CREATE"):
-		return tableName(after("TABLE", "INDEX", "VIEW", "TRIGGER")), true
-	case onlyInserts(s.sql):
-		return tableName(after("INTO")), true
-	case starts(words, "ALTER") && slices.Contains(words, "ADD"):
-		column := after("ADD")
-		if starts(column, "COLUMN") {
-			column = column[1:]
-		}
-		return tableName(column), true
-	}
-	return "", starts(words, "ANALYZE") || setsForeignKeys.MatchString(s.outline)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
@@ -21,7 +22,20 @@ type Migration struct {
 	Steps []Step `json:"steps"`
 	// ChecksKeys makes it fail if it adds a violation of a foreign key.
 	ChecksKeys bool `json:"checks_keys,omitempty"`
+	// KeepsRows makes it fail, with RowsChanged, if it changes the rows of a table that was there. It needs format.Fifth.
+	KeepsRows *RowCheck `json:"keeps_rows,omitempty"`
 }
+
+// A RowCheck applies only if its queries have a row, the one before a Migration and the other after it. One
+// whose table is missing has none.
+type RowCheck struct {
+	Before string `json:"before"`
+	After  string `json:"after"`
+	File   string `json:"file"` // for its message
+}
+
+// RowsChanged is in the message of a RowCheck that has failed, between the file and the table.
+const RowsChanged = " would change the rows of "
 
 // Actions says what becomes of the actions of foreign keys, such as ON DELETE CASCADE.
 type Actions uint8
@@ -54,11 +68,44 @@ func compileMigration(c *Conn) (*Stmt, error) {
 // A migrating connection is running a Migration.
 type migrating struct{ *Conn }
 
-func (c migrating) run(args []Value) (err error) {
+func (c migrating) run(args []Value) error {
 	var m Migration
 	if len(args) != 1 || json.Unmarshal(args[0].Bytes, &m) != nil || !c.Writing() {
 		return result.Refused("a migration needs its steps, and a transaction that writes")
 	}
+	if m.KeepsRows == nil {
+		return c.runSteps(m)
+	}
+	var before schema.Contents
+	applies, err := c.hasRow(m.KeepsRows.Before)
+	if applies {
+		before, err = c.Schema().Contents()
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.runSteps(m); err != nil || !applies {
+		return err
+	}
+	if applies, err = c.hasRow(m.KeepsRows.After); !applies {
+		return err
+	}
+	table, err := c.Schema().ChangedSince(before)
+	if err == nil && table != "" {
+		return &Error{Code: result.CodeError, Message: fmt.Sprintf("%s%s%.100s", m.KeepsRows.File, RowsChanged, table)}
+	}
+	return err
+}
+
+func (c migrating) hasRow(query string) (found bool, _ error) {
+	err := c.Query(query+" LIMIT 1", nil, func(*Stmt) { found = true })
+	if e, ok := err.(*Error); ok && strings.HasPrefix(e.Message, "no such table") {
+		return false, nil
+	}
+	return found, err
+}
+
+func (c migrating) runSteps(m Migration) (err error) {
 	c.guard.quotes.migrating = true
 	defer func() { c.guard.quotes.migrating = false }()
 	var before schema.Violations

@@ -1,13 +1,15 @@
-# An undo half runs if its mark has no word that Flotilla knows
+# An undo half ran under an unknown mark, or beside one of Prisma's comments
 
-Status: open
+Status: fixed
 
-**How it showed.** A `DELETE` under `-- Rückwärts` is accepted as part of the migration.
+**Found by.** The fixer of [a wider bug](migrate-runs-an-undo-half-in-another-spelling.md), and the tester of upkeep (`undo-half-runs-beside-a-prisma-comment`).
 
-**Cause.** Any comment can be some tool's mark, and the same text can be a sound file for `sqlite3`.
+**How it showed.** A `DELETE` under `-- Rückwärts` ran as part of the migration. So did a half under `-- Rollback`, if the file also had `-- AlterTable` or was named `.up.sql`: a column's amounts became NULL in every database.
 
-**What was tried.** English words for undoing are refused, and so is a file that drops a table of which it has only made sure. No rule can tell the rest from prose.
+**Cause.** A comment was suspect only for its English words, and a file was trusted for looking like one tool's.
 
-**Test.** `migrate.TestAnUndoHalfWithoutAKnownWordIsRefused`.
+**Fix.** [Every comment is a possible mark](../decisions/migrations-by-effect.md#undo-halves), and the statements on its two sides are compared. Only the very comments that a tool generates are spared.
 
-**Found by.** Its fixer, as what remains of [a wider bug](migrate-runs-an-undo-half-in-another-spelling.md).
+**Test.** `migrate.TestAnUndoHalfIsRefusedUnderAnyComment`, beside `TestOrdinaryStepsMayHaveComments` and `TestAFileThatWasAcceptedUnderALaxerRuleGoesOn`.
+
+**Cost.** Some sound files need the line `-- flotilla:no-undo`, such as one that drops its scratch table after a comment.

@@ -3,6 +3,7 @@ package cli
 import (
 	"crypto/sha256"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -57,6 +58,26 @@ func TestAnUpgradeGetsPastAMigrationThatIsNowRefused(t *testing.T) {
 		b.want(0, line("db export", name, exported))
 		if got, want := stock(t, exported, schema), stock(t, file, schema); got != want {
 			t.Errorf("%s has %s, want %s", name, got, want)
+		}
+	}
+}
+
+func TestStartingAfreshFollowsTheLastFile(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{{"9_a", "10_b"}, {"V1__a", "V2__b"}, {"V1__a", "V1_2__b", "V1.10__c"}} {
+		dir := t.TempDir()
+		if err := os.Mkdir(filepath.Join(dir, "carried"), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		file := filepath.Join(dir, "carried/acme.db")
+		stock(t, file, "CREATE TABLE libsql_flotilla_migrations (name PRIMARY KEY, checksum, applied_at) WITHOUT ROWID")
+		for _, name := range names { // as --applied-through records them
+			stock(t, file, "INSERT INTO libsql_flotilla_migrations VALUES ('"+name+"', '', 'before 2027-01-31 12:00:00')")
+		}
+		out, _ := follow(t, dir, "", procedure(t, "reference/migrations.md", "Starting afresh")[0])
+		written, err := os.ReadFile(filepath.Join(dir, "afresh/100_schema.sql"))
+		if want := "-- flotilla:follows " + names[len(names)-1] + "\n"; string(written) != want {
+			t.Errorf("of %q it writes %q: %v %s", names, written, err, out)
 		}
 	}
 }
