@@ -68,6 +68,14 @@ func doctor(load func() []*Op) (allCaught bool) {
 				}
 			}
 		}},
+		{"a needless reset hides a commit", "F7", fed("feed"), func(o *Op, _ []*Op) { o.Commits[0] = Commit{Cursor: o.Commits[0].Cursor, Event: "reset"} }},
+		{"one reset hides three commits", "F1", func(o *Op) bool {
+			return o.Kind == "feed" && len(o.Commits) > 3 && !slices.ContainsFunc(o.Commits[:4], func(c Commit) bool { return len(c.Rows) == 0 }) && o.Commits[0].Rows[0][1]/16 != o.Commits[2].Rows[0][1]/16
+		}, func(o *Op, _ []*Op) { o.Commits = o.Commits[2:]; o.Commits[0] = Commit{Cursor: "x", Event: "reset"} }},
+		{"another database's rescue excuses a refused baton", "D36", func(o *Op) bool { return o.Kind == "transaction" }, func(o *Op, ops []*Op) {
+			*ops[0] = Op{Kind: "rescue", T1: 1e15, What: "other"}
+			o.Calls[0].Code, o.Calls[0].Msg = "HTTP400", "the baton was not issued for this database"
+		}},
 		{"the mirror is of no state", "F5", read("mirror"), func(o *Op, _ []*Op) { o.Saw[0].Report[0]++ }},
 		{"the mirror lacks a row", "F5", func(o *Op) bool { return o.Kind == "mirrored" }, func(o *Op, _ []*Op) { o.Log = o.Log[1:] }},
 		{"an undelete loses a row", "D148", func(o *Op) bool { return o.Promise == "D148" && o.Got == "[]" }, func(o *Op, _ []*Op) { o.Want = []string{"[7]"} }},

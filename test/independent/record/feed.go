@@ -224,10 +224,18 @@ func drainFeeds() {
 }
 
 // judgeFeed holds what one reader of a ledger's feed got against the ledger's rows. Only a webhook may get a commit again.
-func judgeFeed(ops []*Op, kind string, final []int64, states []state, byID map[int64]*Op, known floor, rescuedAt int64, bad complaint) {
+func judgeFeed(ops []*Op, kind string, final []int64, states []state, byID map[int64]*Op, known floor, x excuses, bad complaint) {
 	promise := map[string]string{"feed": "F1", "webhook": "F4"}[kind]
 	ids := map[string]string{}
-	at, lostSome := int64(0), false
+	at, resets, rescues := int64(0), 0, 0
+	// Each reset stands for one commit, and so for the rows of one operation.
+	unexplained := func(to int64) bool {
+		skipped := map[int64]bool{}
+		for _, row := range final[min(at, to):to] {
+			skipped[row/16] = true
+		}
+		return len(skipped) > resets
+	}
 	for _, o := range ops {
 		if o.Kind != kind {
 			continue
@@ -241,24 +249,34 @@ func judgeFeed(ops []*Op, kind string, final []int64, states []state, byID map[i
 			}
 			ids[c.Cursor] = o.What
 			// A database without a feed keeps no trace of its rescue, and so passes for another. No rescue excuses a missing row.
-			rescued := o.T1 > rescuedAt && (c.Event == "rescued" || c.Event == "replaced" && at == 0)
+			rescued := (c.Event == "rescued" || c.Event == "replaced" && at == 0) && rescues < x.rescued(o.DB, 0, o.T1)
+			if c.Event == "rescued" {
+				rescues++
+			}
 			if c.Other != "" || c.Event != "" && !rescued && !slices.Contains([]string{"on", "schema", "vacuum", "reset"}, c.Event) {
 				bad("F2", o, "commit %s has what never happened: %s%s", c.Cursor, c.Other, c.Event)
 			}
-			lostSome = lostSome || c.Event == "reset"
+			if c.Event == "reset" {
+				if resets++; !x.full { // no client of a ledger writes enough for one
+					bad("F7", o, "commit %s is a reset, though no disk was full", c.Cursor)
+				}
+			}
 			for i, row := range c.Rows {
 				seq := row[0]
 				if seq < 1 || seq > int64(len(final)) || final[seq-1] != row[1] {
 					bad("F2", o, "commit %s has row %d of op %d, which the ledger has not", c.Cursor, seq, row[1]/16)
 					continue
 				}
-				if seq <= at || seq > at+1 && !(lostSome && i == 0) {
+				if seq <= at || seq > at+1 && (i > 0 || unexplained(seq-1)) {
 					bad(promise, o, "commit %s has row %d after row %d", c.Cursor, seq, at)
 				}
-				at, lostSome = seq, false
+				at, resets = seq, 0
 				w := byID[row[1]/16]
 				if w != nil && w.Actor != "" && w.Actor != c.Actor {
-					bad("F3", o, "op %d was sent by %q, and its commit says %q", w.ID, w.Actor, c.Actor)
+					bad("F1", o, "op %d was sent by %q, and its commit says %q", w.ID, w.Actor, c.Actor)
+				}
+				if row[1]/16 != c.Rows[0][1]/16 {
+					bad("F1", o, "commit %s has rows of the ops %d and %d", c.Cursor, c.Rows[0][1]/16, row[1]/16)
 				}
 				if i < len(c.Rows)-1 {
 					continue
@@ -271,8 +289,11 @@ func judgeFeed(ops []*Op, kind string, final []int64, states []state, byID map[i
 				}
 			}
 		}
-		if floor, by := known.before(o.T0); o.Complete && at < floor && !lostSome {
+		if floor, by := known.before(o.T0); o.Complete && at < floor && unexplained(floor) {
 			bad(promise, o, "the feed ends at row %d, though op %d had seen row %d", at, by, floor)
+		}
+		if n := x.rescued(o.DB, 0, o.T0); o.Complete && kind == "feed" && n > 0 && rescues == 0 {
+			bad("F8", o, "the feed does not tell of its %d rescues", n)
 		}
 	}
 }

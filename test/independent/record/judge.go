@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"sort"
@@ -102,12 +101,14 @@ func judge(ops []*Op) (found []Violation) {
 		found = append(found, Violation{promise, fmt.Sprintf(f, a...), o})
 	}
 	byDB, suspensions := map[string][]*Op{}, map[string][]*Op{}
-	rescuedAt := int64(math.MaxInt64)
+	var x excuses
 	for _, o := range ops {
 		if o.Kind == "suspension" {
 			suspensions[o.DB] = append(suspensions[o.DB], o)
-		} else if o.Kind == "fault" && strings.HasPrefix(o.What, "end of rescue") {
-			rescuedAt = min(rescuedAt, o.T0)
+		} else if o.Kind == "rescue" {
+			x.rescues = append(x.rescues, o)
+		} else if o.Kind == "fault" && strings.HasPrefix(o.What, "full") {
+			x.full = true
 		}
 	}
 	// A request to suspend that was in doubt may take effect at any later time.
@@ -138,7 +139,7 @@ func judge(ops []*Op) (found []Violation) {
 					bad("D160", o, "called suspended while it was not: %s", c.Msg)
 				}
 			case o.Kind == "trespass" && slices.Contains(strings.Fields("HTTP401 HTTP403 UNAUTHORIZED FORBIDDEN SQLITE_AUTH SQLITE_READONLY"), c.Code):
-			case c.T1 > rescuedAt && strings.Contains(c.Msg, "the baton was not issued for this database"): // a rescue ends streams
+			case x.rescued(o.DB, o.T0, c.T1) > 0 && strings.Contains(c.Msg, "the baton was not issued for this database"): // a rescue ends streams
 			case isOurs(o.Kind) && c.Code == "IDEMPOTENCY_MISMATCH" && len(o.Calls) > 1: // under another token
 			case ledger && o.Kind != "cancel" && (c.Code == "HTTP404" || c.Code == "NOT_FOUND"):
 				bad("D61", o, "404 for a database that exists")
@@ -162,7 +163,7 @@ func judge(ops []*Op) (found []Violation) {
 	}
 	for db, ops := range byDB {
 		if strings.HasPrefix(db, "ledger") {
-			judgeLedger(ops, rescuedAt, bad)
+			judgeLedger(ops, x, bad)
 		} else if strings.HasPrefix(db, "name") {
 			judgeName(ops, bad)
 		}
@@ -173,7 +174,23 @@ func judge(ops []*Op) (found []Violation) {
 
 type complaint func(promise string, o *Op, f string, a ...any)
 
-func judgeLedger(ops []*Op, rescuedAt int64, bad complaint) {
+// excuses are the faults after which the documents allow an answer that is otherwise wrong.
+type excuses struct {
+	rescues []*Op // each names the databases that it gave a new id
+	full    bool
+}
+
+// rescued counts the rescues between two moments that named a database.
+func (x excuses) rescued(db string, t0, t1 int64) (n int) {
+	for _, o := range x.rescues {
+		if o.T0 < t1 && o.T1 > t0 && slices.Contains(strings.Fields(o.What), db) {
+			n++
+		}
+	}
+	return n
+}
+
+func judgeLedger(ops []*Op, x excuses, bad complaint) {
 	byID := map[int64]*Op{}
 	var final *Op
 	for _, o := range ops {
@@ -243,8 +260,8 @@ func judgeLedger(ops []*Op, rescuedAt int64, bad complaint) {
 		}
 	}
 	known.seal()
-	judgeFeed(ops, "feed", final.Log, states, byID, known, rescuedAt, bad)
-	judgeFeed(ops, "webhook", final.Log, states, byID, known, rescuedAt, bad)
+	judgeFeed(ops, "feed", final.Log, states, byID, known, x, bad)
+	judgeFeed(ops, "webhook", final.Log, states, byID, known, x, bad)
 	for _, o := range ops {
 		rows := rowsOf[o.ID]
 		if at, by := known.before(o.T0); len(rows) > 0 && rows[0] <= at {

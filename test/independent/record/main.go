@@ -30,32 +30,33 @@ const (
 
 // A profile is a set of flags, which those on the command line override.
 var profiles = map[string]string{
-	"calm":    "-faults=",
-	"mixed":   "-faults=" + crashes + network + power + "slow,stall,full,wipe,rollback,salvage",
-	"power":   "-faults=" + power + "power,power-twice,kill-then-power,term,salvage,power-all-wipe -log-limit=16MiB",
-	"network": "-faults=" + network + "pause,pause,kill,slow,stall -ledgers=8",
-	"disks":   "-faults=" + disks + "kill,pause,power,isolate",
-	"full":    "-faults=full,full,full,full-all,full-all,kill,power,power-all,pause,wipe -disk=256 -hold=15 -ledgers=16",
-	"elastic": "-faults=" + crashes + "isolate,link,power-all -nodes=4 -grow-to=7",
-	"cells":   "-faults=" + crashes + "isolate,links,split,power-all,cell-down -nodes=8 -grow-to=13 -ledgers=60 -names=8 -bulk=1",
-	"heavy":   "-faults=" + crashes + "isolate,power-all,wipe,slow -ledgers=300 -clients=400 -pause=0 -pin -bulk=1 -disk=1024 -log-limit=64MiB",
-	"large":   "-faults=" + crashes + power + "isolate,wipe,rollback -ledgers=4 -clients=16 -bulk=40 -disk=1536",
-	"stale":   "-faults=stale -nodes=3",
-	"three":   "-faults=" + crashes + power + "isolate,link,deaf,mute,flap,slow,wipe,rollback -nodes=3 -overlap=2",
-	"backup":  "-faults=" + crashes + network + power + "slow,wipe -ledgers=6 -clients=12 -diaries=8 -archivists=6 -bulk=1 -log-limit=128MiB",
-	"tenants": "-faults=" + network + "link,link,pause,kill,restart,slow,stall -ledgers=8 -cancel=2",
-	"hasty":   "-faults=" + crashes + network + power + "slow,wipe -dead-after=3s -key-lifetime=1s -ledgers=12",
-	"names":   "-faults=restart,restart,kill,kill,pause,isolate,link," + power + "power,wipe -ledgers=8 -names=40 -diaries=0",
-	"posts":   "-faults=" + crashes + network + "power-all,kill-all,slow -ledgers=8 -ours=25 -bursts=97 -fail=2000 -pause=5 -diaries=0",
-	"bucket":  "-faults=" + buckets + buckets + crashes + "isolate,kill-all,wipe -s3 -hold=20 -ledgers=6 -clients=12 -diaries=4 -archivists=4 -bulk=1 -log-limit=128MiB -disk=1024",
-	"rescue":  "-faults=rescue-lost,rescue-emptied,rescue-restored -ledgers=40 -clients=16 -names=0 -diaries=0 -archivists=0 -bulk=1",
-	"starts":  "-faults=start-then-kill -ledgers=12 -clients=12 -bulk=1",
-	"drain":   "-faults=join-and-leave -ledgers=30 -clients=16 -hold=4",
-	"blind":   "-faults=" + network + "pause,kill,restart -ledgers=8 -blind=300",
+	"calm":     "-faults=",
+	"mixed":    "-faults=" + crashes + network + power + "slow,stall,full,wipe,rollback,salvage",
+	"power":    "-faults=" + power + "power,power-twice,kill-then-power,term,salvage,power-all-wipe -log-limit=16MiB",
+	"network":  "-faults=" + network + "pause,pause,kill,slow,stall -ledgers=8",
+	"disks":    "-faults=" + disks + "kill,pause,power,isolate",
+	"full":     "-faults=full,full,full,full-all,full-all,kill,power,power-all,pause,wipe -disk=256 -hold=15 -ledgers=16",
+	"elastic":  "-faults=" + crashes + "isolate,link,power-all -nodes=4 -grow-to=7",
+	"cells":    "-faults=" + crashes + "isolate,links,split,power-all,cell-down -nodes=8 -grow-to=13 -ledgers=60 -names=8 -bulk=1",
+	"heavy":    "-faults=" + crashes + "isolate,power-all,wipe,slow -ledgers=300 -clients=400 -pause=0 -pin -bulk=1 -disk=1024 -log-limit=64MiB",
+	"overload": "-faults=" + crashes + "isolate,link,power-all -nodes=3 -overlap=1 -hold=4 -ledgers=12 -clients=150 -pause=0 -pin -bulk=1",
+	"large":    "-faults=" + crashes + power + "isolate,wipe,rollback -ledgers=4 -clients=16 -bulk=40 -disk=1536",
+	"stale":    "-faults=stale -nodes=3",
+	"three":    "-faults=" + crashes + power + "isolate,link,deaf,mute,flap,slow,wipe,rollback -nodes=3 -overlap=2",
+	"backup":   "-faults=" + crashes + network + power + "slow,wipe -ledgers=6 -clients=12 -diaries=8 -archivists=6 -bulk=1 -log-limit=128MiB",
+	"tenants":  "-faults=" + network + "link,link,pause,kill,restart,slow,stall -ledgers=8 -cancel=2",
+	"hasty":    "-faults=" + crashes + network + power + "slow,wipe -dead-after=3s -key-lifetime=1s -ledgers=12",
+	"names":    "-faults=restart,restart,kill,kill,pause,isolate,link," + power + "power,wipe -ledgers=8 -names=40 -diaries=0",
+	"posts":    "-faults=" + crashes + network + "power-all,kill-all,slow -ledgers=8 -ours=25 -bursts=97 -fail=2000 -pause=5 -diaries=0",
+	"bucket":   "-faults=" + buckets + buckets + crashes + "isolate,kill-all,wipe -s3 -hold=20 -ledgers=6 -clients=12 -diaries=4 -archivists=4 -bulk=1 -log-limit=128MiB -disk=1024",
+	"rescue":   "-faults=rescue-lost,rescue-emptied,rescue-restored -ledgers=40 -clients=16 -names=0 -diaries=0 -archivists=0 -bulk=1",
+	"starts":   "-faults=start-then-kill -ledgers=12 -clients=12 -bulk=1",
+	"drain":    "-faults=join-and-leave -ledgers=30 -clients=16 -hold=4",
+	"blind":    "-faults=" + network + "pause,kill,restart -ledgers=8 -blind=300",
 }
 
 var (
-	profile     = flag.String("profile", "mixed", "calm, mixed, power, network, disks, full, elastic, cells, heavy, large, stale, three, backup, tenants, hasty, names, posts, bucket, rescue, starts, drain or blind")
+	profile     = flag.String("profile", "mixed", "calm, mixed, power, network, disks, full, elastic, cells, heavy, overload, large, stale, three, backup, tenants, hasty, names, posts, bucket, rescue, starts, drain or blind")
 	seed        = flag.Int64("seed", 1, "decides the faults and the requests; timing still varies")
 	length      = flag.Duration("time", 2*time.Minute, "how long faults go on")
 	out         = flag.String("out", "", "where the record and the logs go (default: a temporary directory, kept only on failure)")
@@ -250,6 +251,7 @@ func run() {
 			})
 		}
 	})
+	newIDs()
 	launch := func(f func(*rand.Rand)) { r := fork(r); spawn(func() { f(r) }) }
 	if *diaries+*archivists > 0 {
 		startBackup()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand"
 	"path/filepath"
@@ -18,6 +19,33 @@ func insist(promise string, via []*Node, args ...string) bool {
 	}
 	expect(promise, "", fmt.Sprint(args, ": ", text), fmt.Sprint(code), "0")
 	return code == 0
+}
+
+// rescueAll records which ledgers have a new id afterwards, since only those may have been rescued.
+func rescueAll(via []*Node, args ...string) bool {
+	o := newOp("rescue", "")
+	ok := insist("D49", via, args...)
+	t1 := now()
+	o.What = strings.Join(newIDs(), " ")
+	record(o)
+	fmt.Printf("  by %.1f s, these were rescued: %.200s\n", secs(t1), o.What)
+	return ok
+}
+
+var ids = map[string]string{}
+
+func newIDs() (names []string) {
+	var page struct{ Databases []struct{ Name, ID string } }
+	until(&Op{Kind: "list"}, func() bool {
+		status, body := request(anyNode(), "GET", "/v1/databases?limit=10000", admin, nil, ms(8000))
+		return status == 200 && json.Unmarshal(body, &page) == nil
+	})
+	for _, d := range page.Databases {
+		if ids[d.Name] != d.ID {
+			names, ids[d.Name] = append(names, d.Name), d.ID
+		}
+	}
+	return names
 }
 
 // loseTwo loses two nodes, and returns their rescue. The second goes once every ledger has written without the first.
@@ -47,7 +75,7 @@ func loseTwo(r *rand.Rand, first *Node, others []*Node, fault string) (rescue fu
 			ambush(r, second)
 			time.Sleep(ms(3000))
 		}
-		if insist("D49", rest, args...) {
+		if rescueAll(rest, args...) {
 			everyLedgerWrites(fork(r), "D126", "after a rescue", 40*time.Second)
 		}
 		first.start()
