@@ -97,13 +97,14 @@ type source struct {
 
 // IncompleteError ends a consumer with Once that has not reached all databases.
 type IncompleteError struct {
-	Failed      []string
-	SilentNodes []string // if they are enough to have commits that no other has
+	Failed []string
+	// Silence is why the list of databases may have lacked some, if it may.
+	Silence error
 }
 
 func (e *IncompleteError) Error() string {
 	if len(e.Failed) == 0 {
-		return fmt.Sprintf("the nodes %v do not answer, so their databases may not be up to date", e.SilentNodes)
+		return fmt.Sprintf("%v, so some databases may not be up to date", e.Silence)
 	}
 	return fmt.Sprintf("%d databases are not up to date, among them %s", len(e.Failed), e.Failed[0])
 }
@@ -181,7 +182,7 @@ func (f *follower) list(ctx context.Context) error {
 		}
 		blind := err != nil || changes.MayLackCommits()
 		if blind && !warned {
-			f.Logger.Warn("cannot learn of all changes for now", "error", cmp.Or(err, fmt.Errorf("the nodes %v do not answer", changes.SilentNodes)))
+			f.Logger.Warn("cannot learn of all changes for now", "error", cmp.Or(err, changes.Silence()))
 		}
 		if warned = blind; changes.Complete {
 			owed = blind
@@ -190,8 +191,8 @@ func (f *follower) list(ctx context.Context) error {
 			after = ""
 		}
 		f.update(func() {
-			if f.blindSince, f.incomplete.SilentNodes = cmp.Or(f.blindSince, began), changes.SilentNodes; !blind && !owed {
-				f.blindSince = time.Time{}
+			if f.blindSince, f.incomplete.Silence = cmp.Or(f.blindSince, began), changes.Silence(); !blind && !owed {
+				f.blindSince, f.incomplete.Silence = time.Time{}, nil
 			}
 			if f.note(changes); first && err == nil {
 				f.awaitDue()
@@ -337,11 +338,11 @@ func (f *follower) fail(s *source, err error) {
 func (f *follower) awaitAll(ctx context.Context) error {
 	for ; ctx.Err() == nil; f.idle.Wait(ctx, work.Forever) {
 		f.mu.Lock()
-		due, blind, incomplete := len(f.due), !f.blindSince.IsZero(), f.incomplete
+		due, incomplete := len(f.due), f.incomplete
 		f.mu.Unlock()
 		if incomplete.Failed = slices.Compact(slices.Sorted(slices.Values(incomplete.Failed))); due > 0 {
 			continue
-		} else if blind || len(incomplete.Failed) > 0 {
+		} else if incomplete.Silence != nil || len(incomplete.Failed) > 0 {
 			return &incomplete
 		}
 		return nil

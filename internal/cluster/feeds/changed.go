@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
@@ -29,6 +30,7 @@ const callChanged rpc.Method[request, excerpt] = "feed-changed"
 const (
 	// A silent node adds nodePatience to a request, or listPatience if it is asked for all that it has.
 	nodePatience, listPatience = time.Second, 15 * time.Second
+	directoryPatience          = 5 * time.Second
 	fanOut                     = 64
 	// pageRows keeps a node's answer to a few megabytes.
 	pageRows = 20_000
@@ -37,7 +39,7 @@ const (
 )
 
 // A Version is a database that may have changed. If a consumer has read it to its end since it last saw the same
-// Version, it has not. That is empty if the database may have been deleted.
+// Version, it has not. That is empty if the database may have been deleted, or too few nodes hold it.
 type Version struct {
 	Name    string `json:"name"`
 	Version string `json:"version"`
@@ -49,7 +51,8 @@ type Changes struct {
 	Next      string    `json:"next"`
 	// Complete says that all are listed, changed or not. One that is not may have been deleted.
 	Complete bool `json:"complete"`
-	// SilentNodes have not answered. SilentCells have enough of those for a commit that no other node has.
+	// SilentNodes have not answered. SilentCells have enough of those for a commit that no other node has, or a directory
+	// that has not.
 	SilentNodes []string `json:"silent_nodes,omitempty"`
 	SilentCells []int    `json:"silent_cells,omitempty"`
 	// Certain says that there is no such cell. A node of release 0.2 names only one that is wholly silent, and never sets this.
@@ -59,6 +62,14 @@ type Changes struct {
 // MayLackCommits reports whether some may have been made that it does not show.
 func (c *Changes) MayLackCommits() bool {
 	return !c.Certain && (len(c.SilentCells) > 0 || len(c.SilentNodes) > 1)
+}
+
+// Silence says who has not answered.
+func (c *Changes) Silence() error {
+	if len(c.SilentNodes) == 0 {
+		return fmt.Errorf("the directory of the cells %v does not answer", c.SilentCells)
+	}
+	return fmt.Errorf("the nodes %v do not answer", c.SilentNodes)
 }
 
 // Start returns the cursor ahead of all that the listed database has, or "" if it may be deleted. Unlike "", that has its
@@ -136,10 +147,39 @@ func (f *Feeds) Changed(ctx, waiting context.Context, after string, match auth.P
 		}
 		c := Changes{Databases: merge(excerpts, witnesses, match, v.Feed.Edition), Complete: complete}
 		c.SilentNodes, c.SilentCells = silent(nodes, excerpts, majority)
+		if complete {
+			f.addUnheard(ctx, &c, match)
+		}
 		c.Certain, m = len(c.SilentCells) == 0, m.advanced(nodes, excerpts, v.Feed.Edition)
 		if complete || len(c.Databases) > 0 || !work.Sleep(waiting, max(minPause, time.Duration(len(nodes))*pausePerNode)) {
 			c.Next = m.text()
 			return c, nil
+		}
+	}
+}
+
+// addUnheard checks a complete list against the directory, which also has the databases that no node holds just now, as during
+// a rescue. A cell whose directory does not answer is silent.
+func (f *Feeds) addUnheard(ctx context.Context, c *Changes, match auth.Pattern) {
+	cells := slices.DeleteFunc(f.members.View().Cells(), func(cell int) bool { return slices.Contains(c.SilentCells, cell) })
+	unheard, failed := make([][]Version, len(cells)), make([]error, len(cells))
+	work.Each(cells, fanOut, func(i, cell int) {
+		var page []directory.Entry
+		for after, more := "", true; more && failed[i] == nil; {
+			ctx, cancel := context.WithTimeout(ctx, directoryPatience)
+			page, more, failed[i] = f.members.Directory().InCell(cell).List(ctx, after, pageRows)
+			cancel()
+			for _, e := range page {
+				_, listed := slices.BinarySearchFunc(c.Databases, e.Name, func(v Version, name string) int { return cmp.Compare(v.Name, name) })
+				if after = e.Name; !listed && match.Has(e.Name) {
+					unheard[i] = append(unheard[i], Version{Name: e.Name})
+				}
+			}
+		}
+	})
+	for i, cell := range cells {
+		if c.Databases = append(c.Databases, unheard[i]...); failed[i] != nil {
+			c.SilentCells = append(c.SilentCells, cell)
 		}
 	}
 }

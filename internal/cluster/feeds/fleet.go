@@ -119,7 +119,7 @@ func (f *Feeds) clearAll(ctx context.Context) error {
 	case len(failed) > 0:
 		return fmt.Errorf("%d databases do not answer and may still have their feeds, among them %s", len(failed), slices.Min(failed))
 	case !all.Certain:
-		return fmt.Errorf("the databases of the nodes %v may still have their feeds", all.SilentNodes)
+		return fmt.Errorf("%w, and some databases may still have their feeds", all.Silence())
 	}
 	return nil
 }

@@ -79,7 +79,7 @@ func firstFailure(errs []error, sampled bool) error {
 func (f *Feeds) sample(ctx context.Context) (names []string, which string, _ error) {
 	all, err := f.Changed(ctx, ctx, "", "")
 	if err == nil && !all.Certain && len(all.Databases) == 0 {
-		err = fmt.Errorf("%w: the nodes %v do not answer", outcome.ErrNotApplied, all.SilentNodes)
+		err = fmt.Errorf("%w: %w", outcome.ErrNotApplied, all.Silence())
 	}
 	count := len(all.Databases)
 	for i := range min(count, maxSample) {
