@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 func (f *fleet) expectFailed(want string) {
@@ -122,8 +124,10 @@ func TestNoTenantsNamesStopTheMirror(t *testing.T) {
 			f.exec("acme", "CREATE TABLE "+name+`(application_id "x""); --" COLLATE NOCASE, "collate" 'primary key', _key)`,
 				"INSERT INTO "+name+" VALUES ('a', 1, 2)")
 		}
-		f.exec("acme", "CREATE TABLE notes_content(body)", "INSERT INTO notes_content VALUES ('kept')",
-			"CREATE VIRTUAL TABLE notes USING fts5(body, content = notes_content)")
+		f.exec("acme", "CREATE TABLE notes_content(body)", "INSERT INTO notes_content VALUES ('kept')")
+		f.check(f.firms["acme"].conn.StepAside(func(db sqlite.Aside) error { // as release 0.2 allowed
+			return db.Run("CREATE VIRTUAL TABLE notes USING fts5(body, content = notes_content)", nil)
+		}))
 		for range 2 {
 			f.check(f.mirrorOnce())
 		}

@@ -172,3 +172,28 @@ func TestWrongClocksNeitherKeepNorDropOtherEntries(t *testing.T) {
 	insert(4, 2*time.Hour, false)
 	h.expect("1", "SELECT count(*) FROM "+feed.TableName+" WHERE id > 0")
 }
+
+func TestTheFeedTellsOfALargeTableThatIsEmptiedUnseen(t *testing.T) {
+	const fill = counted + "INSERT INTO large SELECT i FROM n LIMIT 260000"
+	emptied := func(tables ...string) (*fakeHost, *follower) {
+		s := feedOn
+		s.Tables = tables
+		h, f := withFeed(t, Options{}, s, feedTable+"; CREATE TABLE large(id INTEGER PRIMARY KEY);"+fill)
+		h.expect("ok ok 260000 ok ok", "BEGIN", "DELETE FROM large", "SELECT changes()", "INSERT INTO t VALUES (1, 1)", "COMMIT")
+		return h, f
+	}
+	_, f := emptied()
+	f.expect("reset!")
+	h, f := emptied("t")
+	f.expect("t{id:1} null>{id:1,a:1}")
+
+	h.expect("ok", sequence(fill+"; CREATE TRIGGER r AFTER DELETE ON large WHEN old.id = 7 BEGIN DELETE FROM t; END"))
+	h.expect("ok", "DELETE FROM large")
+	f.expect("schema; t{id:1} {id:1,a:1}>null")
+
+	h.expect("ok", sequence(fill+`; DROP TRIGGER r; CREATE TABLE child(id REFERENCES large ON DELETE CASCADE); INSERT INTO child VALUES (7);
+		CREATE TRIGGER r AFTER DELETE ON child BEGIN DELETE FROM t; END; INSERT INTO t VALUES (2, 2)`))
+	f.all(10)
+	h.expect("ok", "DELETE FROM large")
+	f.expect("t{id:2} {id:2,a:2}>null")
+}

@@ -17,6 +17,8 @@ func (s *Stmt) define(args []Value) (bool, error) {
 		return false, s.dropTable()
 	case s.altered != "":
 		return false, checks.AlterTable(s.altered, s.run)
+	case s.makesVirtual:
+		return false, checks.NameVirtualTable(s.run)
 	case s.created != "":
 		if readsStale, err := checks.CheckCreation(s.created, s.sql); err != nil {
 			return false, err

@@ -21,6 +21,9 @@ type Observer interface {
 	// Define comes before a CREATE, ALTER or DROP, and Defined after it, even if it has failed. Both may read, in [Conn.StepAside].
 	Define(Definition)
 	Defined()
+	// Empties comes before a DELETE of all of a table's rows, and may read too. It reports whether the observer can do
+	// without seeing those.
+	Empties(table string) bool
 	// Vacuumed follows a VACUUM, which may have given rows other rowids.
 	Vacuumed()
 }

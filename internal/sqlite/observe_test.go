@@ -11,8 +11,9 @@ type diary []string
 func (d *diary) Define(what Definition) {
 	*d = append(*d, fmt.Sprint("define ", what.Table, " ", what.Drops))
 }
-func (d *diary) Defined()  { (*d)[len(*d)-1] += "." }
-func (d *diary) Vacuumed() { *d = append(*d, "vacuumed") }
+func (d *diary) Defined()            { (*d)[len(*d)-1] += "." }
+func (d *diary) Empties(string) bool { return false }
+func (d *diary) Vacuumed()           { *d = append(*d, "vacuumed") }
 
 func (d *diary) Row(c *RowChange) {
 	var values []Value
@@ -45,5 +46,26 @@ func TestAnObserverSeesEveryRowButThoseOfAnAside(t *testing.T) {
 	run(t, c, "INSERT INTO t VALUES (4)")
 	if got, want := strings.Join(seen, ", "), "t 1, t 1 2, t 2, t 3, define t false., vacuumed, define u false., define u true."; got != want {
 		t.Errorf("it saw %s, and not %s", got, want)
+	}
+}
+
+type blindDiary struct{ diary }
+
+func (d *blindDiary) Empties(table string) bool { return table == "t" }
+
+func TestATableIsEmptiedAtOnceIfItsObserverAgrees(t *testing.T) {
+	if !CanObserve {
+		t.Skip("it needs the tag sqlite_preupdate_hook")
+	}
+	c := open(t, new(memFile), "CREATE TABLE t(a)", "CREATE TABLE u(a)")
+	var seen blindDiary
+	c.Observe(&seen)
+	for range 2 { // the second time, the statements are in the cache
+		run(t, c, "INSERT INTO t VALUES (1), (2)", "INSERT INTO u VALUES (3)", "DELETE FROM u", "DELETE FROM t")
+		expect(t, c, "SELECT changes(), count(*) FROM t", "2 0")
+		if c.Deliver(); strings.Join(seen.diary, ", ") != "t 1, t 2, u 3, u 3" {
+			t.Errorf("it saw %q", seen.diary)
+		}
+		seen.diary = nil
 	}
 }

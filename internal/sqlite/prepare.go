@@ -197,11 +197,16 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	} else if verb == define && c.guard.created != "" {
 		s.created, s.sql = c.guard.created, string(sql)
 	} else if verb == Change {
-		s.removal = schema.ParseRemoval(sql)
+		if s.removal = schema.ParseRemoval(sql); s.removal.All {
+			s.sql = string(sql)
+		}
 	} else if verb == Savepoint {
 		w := sqltext.Words(sqltext.SkipEmpty(sql))
 		w.Take("SAVEPOINT")
 		s.savepoint = string(w.Next())
+	}
+	if w := sqltext.Words(sql); verb == define {
+		s.makesVirtual = w.Take("CREATE") && w.Take("VIRTUAL")
 	}
 	if verb == define && schema.HasLateNames(string(sql)) {
 		s.lateNames = string(sql)

@@ -74,7 +74,7 @@ func (r *Series) Next(sql []byte) *Stmt {
 func (s *Stmt) isPlainChange() bool {
 	c := s.conn
 	unwatched := s.watchedUntil > c.watchlist.edition && s.watched == schema.Unwatched && !s.rechecks
-	if s.verb != Change || s.counts || !unwatched {
+	if s.verb != Change || s.counts || !unwatched || s.emptiesObserved() {
 		return false
 	}
 	doubts, _, _ := c.refill.doubts(s) // whose error Start will meet too

@@ -44,7 +44,7 @@ type Stmt struct {
 	conn         *Conn
 	s            *C.sqlite3_stmt // see handle
 	reopened     int             // the connection's count when s was compiled
-	sql          string          // if it is cached or a setting, or has created or mayAct
+	sql          string          // if it is cached or a setting, or has created or mayAct, or deletes all rows
 	savepoint    string          // the name, of a Savepoint, as it was written
 	dropped      string          // the table, of a DROP TABLE
 	altered      string          // the table, of one of SQLite's own ALTER TABLEs
@@ -72,6 +72,7 @@ type Stmt struct {
 	reshapes     bool // see sighting
 	returnsRowID bool // see onlyReturnsRowID
 	rechecks     bool // see recheck.go
+	makesVirtual bool // it is a CREATE VIRTUAL TABLE
 	mayAct       bool // it may have the action of a foreign key
 	system       bool
 	private      bool // compiled by QueryPrivate
@@ -171,6 +172,9 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 			if err := s.join(); err != nil {
 				return false, err
 			}
+		}
+		if s.emptiesObserved() {
+			return s.empty(args)
 		}
 	case Savepoint:
 		if len(s.savepoint) > maxOpeningName && c.Autocommit() {

@@ -44,43 +44,9 @@ func isInternal(name string) bool {
 	return sqlite.IsReserved(name) || sqltext.HasPrefixFold(name, "sqlite_")
 }
 
-// shadows has the tables in which each module keeps its data, by what follows the virtual table's name. To ask SQLite
-// would compile all views, and with no limit on the time.
-var shadows = map[string]string{
-	"FTS3": fts3Shadows, "FTS4": fts3Shadows, "FTS5": "CONFIG CONTENT DATA DOCSIZE IDX",
-	"RTREE": rtreeShadows, "RTREE_I32": rtreeShadows,
-}
-
-const fts3Shadows, rtreeShadows = "CONTENT DOCSIZE SEGDIR SEGMENTS STAT", "NODE PARENT ROWID"
-
-// lacksShadow reports whether a full-text index does without one of its module's tables, whose name is then free for another.
-func lacksShadow(o schema.Object, suffix string) bool {
-	option := func(name string) (string, bool) { return schema.OptionOf(o.SQL, name) }
-	switch module := o.Module(); {
-	case module == "FTS3":
-		return suffix == "DOCSIZE"
-	case suffix == "CONTENT":
-		_, elsewhere := schema.ContentOf(o.SQL)
-		unindexed, _ := option("contentless_unindexed")
-		return elsewhere && unindexed != "1"
-	case suffix == "DOCSIZE":
-		size, _ := option("columnsize")
-		_, asFTS3 := option("matchinfo")
-		return size == "0" || asFTS3
-	}
-	return false
-}
-
 func loadCatalog(db sqlite.Aside, s Setting) (catalog, error) {
 	objects, err := db.Schema().Objects()
-	c, shadow := catalog{tables: map[string]*table{}}, map[string]bool{}
-	for _, o := range objects {
-		for suffix := range strings.FieldsSeq(shadows[o.Module()]) {
-			if !lacksShadow(o, suffix) {
-				shadow[sqltext.Upper(o.Name)+"_"+suffix] = true
-			}
-		}
-	}
+	c, shadow := catalog{tables: map[string]*table{}}, schema.Shadows(objects)
 	for _, o := range objects {
 		switch sum := xxh3.HashString(o.SQL); {
 		case isInternal(o.Name) || isInternal(o.Table):

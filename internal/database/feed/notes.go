@@ -89,6 +89,12 @@ func (ns *notes) add(t *table, c *sqlite.RowChange) {
 	ns.count, ns.size = count, len(ns.values)
 }
 
+// giveUp makes the commit one that is too large.
+func (ns *notes) giveUp() {
+	ns.reset()
+	ns.count = maxNotes + 1
+}
+
 // overflowed reports whether the commit is too large to be recorded.
 func (ns *notes) overflowed() bool { return ns.count > maxNotes || ns.size > maxNoted }
 

@@ -216,6 +216,25 @@ func (r *Recorder) lookAside(work func(sqlite.Aside) error) {
 	}
 }
 
+// Empties implements [sqlite.Observer]. It does without the rows of a large table: they are not recorded, or too many.
+func (r *Recorder) Empties(name string) (isLarge bool) {
+	t := r.catalog.find([]byte(name))
+	if t == nil || r.seen.defined {
+		return false
+	}
+	r.lookAside(func(db sqlite.Aside) error {
+		sql := "SELECT 1 FROM main." + sqltext.Quoted(t.Table) + " LIMIT 1 OFFSET ?"
+		return db.Run(sql, func(*sqlite.Stmt) { isLarge = true }, sqlite.Int(maxNotes))
+	})
+	if isLarge {
+		r.noteWrite(r.conn.Commits(), r.conn.Undoings())
+		if r.seen.dropped, r.seen.partial = true, true; t.recorded {
+			r.notes.giveUp()
+		}
+	}
+	return isLarge
+}
+
 // Vacuumed implements [sqlite.Observer].
 func (r *Recorder) Vacuumed() {
 	r.noteWrite(r.conn.Commits(), r.conn.Undoings())

@@ -34,10 +34,13 @@ func (c DB) AlterTable(table string, run func() error) error {
 		if err != nil {
 			return err
 		}
-		if err := run(); err != nil {
-			return err
-		} else if virtual != 0 { // which can only be renamed
+		if virtual != 0 { // which can only be renamed
+			if err := c.NameVirtualTable(run); err != nil {
+				return err
+			}
 			return c.checkRenamed(virtual)
+		} else if err := run(); err != nil {
+			return err
 		}
 		if err := c.checkCreatable(table, was); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +13,8 @@ import (
 
 // CheckUsable fails if a table or a view needs a function, a collation, a module or a tokenizer that
 // only the application which made the file has. SQLite finds that out only when it compiles a
-// statement that needs it. The error names the first few. It also fails for an index of edited.go.
+// statement that needs it. The error names the first few. It also fails for an index of edited.go,
+// and for a table that SQLite would take for a shadow.
 func CheckUsable(c DB) error {
 	edited, err := c.editedIndexes()
 	if err != nil {
@@ -21,7 +23,7 @@ func CheckUsable(c DB) error {
 		return edited[slices.Min(slices.Collect(maps.Keys(edited)))]
 	}
 	objects, err := c.Objects()
-	if err != nil {
+	if err = cmp.Or(err, c.checkFrozen(nil)); err != nil {
 		return err
 	}
 	const named = 4

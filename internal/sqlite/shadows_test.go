@@ -1,0 +1,31 @@
+package sqlite
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+)
+
+func TestNoVirtualTableTakesANameThatWouldFreezeATable(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE notes_content(body)", "CREATE TABLE tags_docsize(a)")
+	if c.Query("CREATE VIRTUAL TABLE search USING fts5(body, content = notes_content)", nil, nil) != nil {
+		t.Skip("it needs the tag sqlite_fts5")
+	}
+	for _, sql := range []string{
+		"CREATE VIRTUAL TABLE notes USING fts5(body, content = notes_content)", "CREATE VIRTUAL TABLE notes USING fts4(body, content=notes_content)",
+		"CREATE VIRTUAL TABLE tags USING fts5(a, columnsize = 0)", "ALTER TABLE search RENAME TO notes",
+	} {
+		if err := c.Query(sql, nil, nil); err == nil || !strings.Contains(err.Error(), "another name") {
+			t.Errorf("%s: %v", sql, err)
+		}
+	}
+	run(t, c, "INSERT INTO notes_content VALUES (1)", "INSERT INTO tags_docsize VALUES (1)", "ALTER TABLE search RENAME TO found")
+	if err := schema.CheckUsable(c.Schema()); err != nil {
+		t.Error(err)
+	}
+	err := c.StepAside(func(db Aside) error { return db.Run("ALTER TABLE found RENAME TO notes", nil) }) // as in a file from elsewhere
+	if err != nil || schema.CheckUsable(c.Schema()) == nil {
+		t.Errorf("an import would be taken: %v", err)
+	}
+}
