@@ -16,6 +16,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -42,14 +43,15 @@ const atUsage = "a `time` with its zone, or a bookmark; by default the latest st
 func backupRecover(r *remote) *cobra.Command {
 	var q restore.Request
 	cmd := &cobra.Command{
-		Use:   "recover --from URL",
+		Use:   "recover --from URL --lost-at TIME",
 		Short: "Rebuild a lost cluster's databases in this one",
 		Long: `Makes every database that a backup has and whose name is free, with its limit, and so that its tokens
 work. Then installs the migrations. This cluster needs the lost one's secret file.
 
 It writes nothing to the backup, so it also serves as a rehearsal. If it is interrupted, repeat it.
-Exits with 3 if a database is missing or ends before a gap; --json gives the point that each has reached.`,
-		Example: "  flotilla backup recover --from 's3://books/prod?endpoint=https://s3.example.com'",
+Exits with 3 unless the backup shows that it is whole up to --at, or to a minute before --lost-at. It recovers
+what there is all the same, and --json gives the point that each has reached.`,
+		Example: "  flotilla backup recover --from 's3://books/prod?endpoint=https://s3.example.com' --lost-at 2027-01-31T17:00:00Z",
 		Args:    cobra.NoArgs,
 		RunE: r.run(func(ctx context.Context, _ []string) error {
 			recovery, err := r.Recover(ctx, q)
@@ -73,9 +75,7 @@ Exits with 3 if a database is missing or ends before a gap; --json gives the poi
 	cmd.Flags().StringVar(&q.From, "from", "", "`URL` of the backup")
 	cmd.MarkFlagRequired("from")
 	atFlag(cmd, &q.At, "recover what there was at a `time`, and not the latest")
-	// Shows a bucket that was rolled back or away, and is off because only the operator knows the time. Give it
-	// whenever you do. It has no gain to measure. See journal/bugs/recovery-from-a-rolled-back-bucket-exits-0.md.
-	cmd.Flags().StringVar(&q.LostAt, "lost-at", "", "exit 3 if the backup ends over a minute before this `time`, until which its cluster ran")
+	cmd.Flags().StringVar(&q.LostAt, "lost-at", "", "the `time` until which the cluster ran, or \"unknown\" to take the backup as it is")
 	// Spares applications new tokens, and is off because a revocation after `backup stop` or a move would be undone.
 	// Give it if there was none. It has no gain to measure. See journal/bugs/closed-former-bucket-warns-on-every-revocation.md.
 	cmd.Flags().BoolVar(&q.KeepTokens, "keep-tokens", false, "say that nothing was revoked, suspended, held or withdrawn after the cluster left this archive")
@@ -109,9 +109,9 @@ func (r *remote) showRecovery(recovery restore.Recovery) error {
 			"\nRepeat any revocation that had not succeeded, and any deletion since then."
 	}
 	if !recovery.Alive.IsZero() {
-		text += "\nThe archive last heard from its cluster at " + recovery.Alive.Format(time.RFC3339) +
-			". If that ran for longer, its later writes are missing."
+		text += "\nThe archive last heard from its cluster at " + recovery.Alive.Format(time.RFC3339) + "."
 	}
+	text += "\n" + wholeUpTo(recovery.Whole)
 	for _, problem := range problems {
 		text += "\n  - " + printable(problem)
 	}
@@ -122,6 +122,13 @@ func (r *remote) showRecovery(recovery restore.Recovery) error {
 	return err
 }
 
+func wholeUpTo(t time.Time) string {
+	if t.IsZero() {
+		return "The archive is from before cluster version 5, and does not say up to when it has every write."
+	}
+	return "The archive has every write up to " + t.Format(time.RFC3339) + "."
+}
+
 func backupExport(r *remote) *cobra.Command {
 	var from, at, secretFile string
 	var overwrite bool
@@ -129,7 +136,10 @@ func backupExport(r *remote) *cobra.Command {
 		Use:   "export NAME [FILE] --from URL",
 		Short: "Copy a database from a backup to a plain SQLite file, with no cluster",
 		Long: `Reads the bucket itself, with this machine's credentials. FILE defaults to NAME.db, and must not exist.
-The database may have been deleted since. Only an insecure cluster's backup needs no --secret-file.`,
+The database may have been deleted since. Only an insecure cluster's backup needs no --secret-file.
+
+A time is refused unless the backup shows that it has every write up to then, which can take half a minute for one that
+has just passed. Without --at, it exits with 3 if the cluster is known to have gone on without saving the database there.`,
 		Example: "  flotilla backup export acme --from file:///mnt/backup --secret-file secret --at 2027-01-31T17:00:00Z",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: r.run(func(ctx context.Context, args []string) error {
@@ -143,8 +153,12 @@ The database may have been deleted since. Only an insecure cluster's backup need
 				return fmt.Errorf("--at: %w", err)
 			}
 			var mark backup.Mark
+			var found backup.Finding
+			packs, began := a.Packs(nil), time.Now()
 			size, err := exports.Write(path, overwrite, func(w io.Writer) (err error) {
-				mark, err = exportState(ctx, a, name, state, filepath.Dir(path), w)
+				if found, err = packs.Find(ctx, name, topology.Hash(name), state); err == nil {
+					mark, err = exportState(ctx, packs, found.Database, state, began, filepath.Dir(path), w)
+				}
 				return err
 			})
 			if errors.Is(err, fs.ErrExist) {
@@ -152,8 +166,17 @@ The database may have been deleted since. Only an insecure cluster's backup need
 			} else if err != nil {
 				return err
 			}
-			return r.report(restore.Restored{Name: name, Mark: mark}, "Exported %s at %s to %s (%s).",
-				name, mark, path, formatBytes(size))
+			text := fmt.Sprintf("Exported %s at %s to %s (%s).", name, mark, path, formatBytes(size))
+			var short error
+			if state.Latest() && !found.EndKnown() {
+				var whole time.Time
+				whole, short = restore.JudgeLatest(ctx, a, found)
+				text += "\n" + wholeUpTo(whole)
+			}
+			if err := r.report(restore.Restored{Name: name, Mark: mark}, "%s", text); err != nil || short == nil {
+				return err
+			}
+			return exitError{exitPartial, fmt.Errorf("the file may lack later writes: %w", short)}
 		}),
 	}
 	cmd.Flags().StringVar(&from, "from", "", "`URL` of the backup")
@@ -180,27 +203,18 @@ func findArchive(ctx context.Context, url, secretFile string) (_ *backup.Archive
 }
 
 // exportState rebuilds the database under dir, since changes are applied in no order that could be streamed.
-func exportState(ctx context.Context, a *backup.Archive, name string, at backup.At, dir string, w io.Writer) (
-	mark backup.Mark, err error) {
-	packs, began := a.Packs(nil), time.Now()
-	lives, err := packs.SettledLives(ctx, name, at)
-	if err != nil {
-		return mark, err
-	}
-	h, err := a.Catalog().Choose(ctx, name, lives, at)
-	if err != nil {
-		return mark, err
-	}
+func exportState(ctx context.Context, packs *backup.Packs, db backup.Database, at backup.At, since time.Time, dir string,
+	w io.Writer) (mark backup.Mark, err error) {
 	f, err := disk.NewTemp(dir)
 	if err != nil {
 		return mark, err
 	}
 	defer f.Close()
-	reached, err := packs.Restore(ctx, h.Database, at, began, f)
+	reached, err := packs.Restore(ctx, db, at, since, f)
 	if err != nil {
 		return mark, err
 	}
-	return h.Mark(reached), writeExport(ctx, name, f, dir, w)
+	return db.Mark(reached), writeExport(ctx, db.Name, f, dir, w)
 }
 
 // writeExport gives what `db export` would: a file with nothing of its deleted rows, and with a checksum.

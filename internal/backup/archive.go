@@ -11,13 +11,16 @@
 //	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended
 //	ARCHIVE/erased/HMAC(NAME)-GROUP-  marks that nothing of one is to be kept
 //	ARCHIVE/outdated/                 marks that the cluster has left the archive
+//	ARCHIVE/contested/                marks that two clusters have each been its writer
+//	ARCHIVE/regrouped/NODE-RUN        how far a run's packs are no longer needed
+//	ARCHIVE/coverage, ARCHIVE/heads/  say how far the archive is whole (coverage.go)
 //	ARCHIVE/beat                      shows that its cluster is alive, and keeps that cluster's clones out (beat.go)
 //
 // The listing is the only index: an object's name says which part of a history it holds. So nobody
 // coordinates the nodes that write, and these rules suffice:
 //
 //  1. Only committed states are uploaded.
-//  2. No object but the beat is overwritten: each name has a random part. Overlaps are harmless.
+//  2. No object that holds a state is overwritten: each name has a random part. Overlaps are harmless.
 //  3. A restore is byte for byte a committed state, or fails. It never takes an earlier one unasked.
 //  4. Erasure aside, no object is deleted that a state within the retention needs.
 //  5. The loss of any one object is harmless, or shows in the listing.

@@ -12,7 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/format"
 )
 
-// beatKey is the one object that is overwritten. No state depends on it.
+// beatKey is overwritten. No state depends on it.
 const beatKey = "beat"
 
 // A Beat shows that the cluster which writes an archive is alive, even while it has nothing to save.
@@ -26,14 +26,14 @@ type Beat struct {
 	Luck  int64 `json:"luck"`
 	// Time is when it was sent, in Unix microseconds.
 	Time int64 `json:"time"`
-	// Saved has the indexes up to which some groups had been saved by then, which shows if their last objects are lost.
+	// Saved has the [Head.File] of some groups. Only release 0.2 wrote it.
 	Saved map[uint64]uint64 `json:"saved,omitempty"`
 }
 
 // LastBeat is zero if the archive has none that can be read.
 func (a Catalog) LastBeat(ctx context.Context) (b Beat, _ error) {
 	switch err := a.getJSON(ctx, beatKey, &b); {
-	case errors.Is(err, ErrDamaged), errors.Is(err, store.ErrRefused) && a.lacksBeat(ctx):
+	case a.lacks(ctx, beatKey, err):
 		return Beat{}, nil
 	case err == nil && b.Format > format.Beat:
 		return Beat{}, fmt.Errorf("%s is %w", beatKey, disk.ErrUnknownFormat)
@@ -42,10 +42,14 @@ func (a Catalog) LastBeat(ctx context.Context) (b Beat, _ error) {
 	}
 }
 
-// lacksBeat is for stores that refuse to read a missing object, as some do for credentials that are limited to a prefix.
-func (a Catalog) lacksBeat(ctx context.Context) bool {
+// lacks reports whether the reading of an object at the archive's top has failed for its loss. Some stores refuse to read a
+// missing one, as for credentials that are limited to a prefix.
+func (a Catalog) lacks(ctx context.Context, key string, failure error) bool {
+	if !errors.Is(failure, store.ErrRefused) {
+		return errors.Is(failure, ErrDamaged)
+	}
 	items, err := a.store.List(ctx, "")
-	return err == nil && !slices.ContainsFunc(items, func(i store.Item) bool { return i.Name == beatKey })
+	return err == nil && !slices.ContainsFunc(items, func(i store.Item) bool { return i.Name == key })
 }
 
 // PutBeat replaces the last, and sets its Format and Time.

@@ -37,6 +37,8 @@ type List struct {
 	Time int64 `json:"-"`
 	// Doubted is a later one, if that is stamped before the time that was asked for too, but by a clock that is in doubt.
 	Doubted *List `json:"-"`
+
+	group, index uint64 // of the database whose list it is
 }
 
 // Listed is a database that the directory has.
@@ -99,7 +101,7 @@ func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ err
 			sure--
 		}
 		last := docs[sure]
-		l := &List{Time: last.To.Time}
+		l := &List{Time: last.To.Time, group: group, index: last.To.Index}
 		if sure < len(docs)-1 {
 			l.Doubted = new(List)
 			if err := a.Read(ctx, docs[len(docs)-1], l.Doubted); err != nil && !errors.Is(err, ErrDamaged) {

@@ -66,7 +66,11 @@ func (a *Archive) Sweep(ctx context.Context, db Database, keep time.Duration) (k
 	if err != nil {
 		return kept, err
 	}
-	h, err := a.History(ctx, db, new(PackView))
+	return a.sweep(ctx, a.prefix(db), db, z)
+}
+
+func (a *Archive) sweep(ctx context.Context, prefix string, db Database, z Horizon) (kept Object, _ error) {
+	h, err := a.history(ctx, prefix, db, new(PackView))
 	if err != nil {
 		return kept, err
 	}
@@ -86,7 +90,26 @@ func (a Catalog) SweepRest(ctx context.Context, keep time.Duration, gone func(co
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.sweepEnded(ctx, z, gone), a.sweepErased(ctx, z), a.sweepStrays(ctx, z), a.sweepLists(ctx, z))
+	return errors.Join(a.sweepEnded(ctx, z, gone), a.sweepErased(ctx, z), a.sweepStrays(ctx, z), a.sweepLists(ctx, z),
+		a.sweepRegrouped(ctx, z))
+}
+
+// SweepEnded is [Archive.Sweep] for each database that has ended within the retention.
+func (a Catalog) SweepEnded(ctx context.Context, keep time.Duration) error {
+	ends, err := a.EndedWithin(ctx, keep)
+	if err != nil || len(ends) == 0 {
+		return err
+	}
+	z, err := a.Horizon(ctx, keep)
+	for _, e := range ends {
+		if err == nil {
+			_, err = a.sweep(ctx, tenantPrefix(e.name, e.Group), e.Database, z)
+		}
+		if errors.Is(err, ErrDamaged) { // which verification reports
+			err = nil
+		}
+	}
+	return err
 }
 
 func (a Catalog) sweepEnded(ctx context.Context, z Horizon, gone func(context.Context, Database) (bool, error)) error {

@@ -19,7 +19,7 @@ type gate struct {
 	mu sync.Mutex
 	// uploading has a group once for each of its uploads that is under way.
 	barred, uploading []uint64
-	// savedAt is when the last upload but a beat ended, or the gate was made.
+	// savedAt is when the last upload but a beat or a coverage ended, or the gate was made.
 	savedAt time.Time
 }
 
@@ -36,7 +36,7 @@ func (g *gate) Put(ctx context.Context, key string, r io.Reader) error {
 		}
 		defer g.leave(group)
 	}
-	if key != beatKey {
+	if key != beatKey && key != coverageKey {
 		defer g.noteSaved()
 	}
 	return g.Store.Put(ctx, key, r)
@@ -48,7 +48,7 @@ func (g *gate) noteSaved() {
 	g.savedAt = time.Now()
 }
 
-// IdleFor returns how long ago this handle was opened, or last uploaded anything but a beat.
+// IdleFor returns how long ago this handle was opened, or last uploaded anything but those.
 func (a *Archive) IdleFor() time.Duration {
 	a.gate.mu.Lock()
 	defer a.gate.mu.Unlock()

@@ -39,3 +39,45 @@ func (ps *Packs) SettledLives(ctx context.Context, name string, at At) ([]*Life,
 		}
 	}
 }
+
+// A Finding is the life that a name stands for in some state.
+type Finding struct {
+	*Life
+	// Record is from before it was listed.
+	Record *Record
+}
+
+// Find is [Catalog.Choose] for such a reader, given the name's hash. It fails with a [Gap] unless the archive shows that it
+// has all of the life's writes up to the state, which a cluster that is alive takes up to CoverEvery to say.
+func (ps *Packs) Find(ctx context.Context, name string, hash uint64, at At) (Finding, error) {
+	a := ps.archive.Catalog()
+	for {
+		record, err := a.Record(ctx)
+		if err != nil {
+			return Finding{}, err
+		}
+		lives, err := ps.SettledLives(ctx, name, at)
+		if err != nil {
+			return Finding{}, err
+		}
+		l, err := a.Choose(ctx, name, lives, at)
+		if err != nil {
+			return Finding{}, err
+		}
+		gap := l.Unsaved()
+		if gap.Cause = record.Lost(l.History, at); gap.Cause != nil {
+			return Finding{}, gap
+		} else if at.Time.IsZero() || l.Lacks(at) != nil || l != lives[len(lives)-1] { // the restore says so, or Choose has judged
+			return Finding{l, record}, nil
+		} else if gap.Cause = record.Unsaved(l, hash, at.Time); gap.Cause == nil {
+			return Finding{l, record}, nil
+		} else if !record.MayYetCover(at.Time) {
+			return Finding{}, gap
+		}
+		select {
+		case <-time.After(2 * time.Second):
+		case <-ctx.Done():
+			return Finding{}, ctx.Err()
+		}
+	}
+}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
@@ -144,6 +146,16 @@ type Chain []Object
 
 // End returns the point that it leads to.
 func (c Chain) End() Point { return c[len(c)-1].To }
+
+// ReadBack fails with [ErrDamaged] unless all of it can be read.
+func (c Chain) ReadBack(ctx context.Context, a *Archive) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(readsAtOnce)
+	for _, o := range c {
+		g.Go(func() error { return a.Check(ctx, o) })
+	}
+	return g.Wait()
+}
 
 func (h *History) chainFrom(base Object) Chain {
 	c := Chain{base}

@@ -213,8 +213,16 @@ func (ps *Packs) read(ctx context.Context) (*PackView, error) {
 		return nil, err
 	}
 	for i, p := range v.Packs {
+		lost := p.Damage != nil && p.sections == nil
 		// A run's packs are uploaded in order, and deleted in order.
-		if p.Damage != nil && p.sections == nil || i > 0 && v.Packs[i-1].Run == p.Run && v.Packs[i-1].Seq+1 != p.Seq {
+		if afterHole := i > 0 && v.Packs[i-1].Run == p.Run && v.Packs[i-1].Seq+1 != p.Seq; afterHole && !lost {
+			regrouped, err := p.regroupedUpTo(ctx, ps.archive)
+			if err != nil {
+				return nil, err
+			}
+			lost = regrouped+1 < p.Seq
+		}
+		if lost {
 			v.doubt(p)
 		}
 	}

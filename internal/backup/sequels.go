@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -68,6 +69,19 @@ func (a Catalog) PartedFrom(ctx context.Context, other *Archive) (bool, error) {
 	return slices.ContainsFunc(marks, func(mark store.Item) bool { return mark.Name == name }), err
 }
 
+const contested = "contested/"
+
+// MarkContested records that a cluster which has been the archive's writer has found another's writes in it.
+func (a Catalog) MarkContested(ctx context.Context) error {
+	return a.putJSON(ctx, contested+random(4), "")
+}
+
+// Contested reports whether that has been recorded.
+func (a Catalog) Contested(ctx context.Context) (bool, error) {
+	marks, err := a.store.List(ctx, contested)
+	return len(marks) > 0, err
+}
+
 // Outdate records that a cluster has ceased to save to an archive, which so misses its restrictions. Only the mark's
 // name is ever read, so it needs no secret that opens the archive. One that has been deleted gets none.
 func Outdate(ctx context.Context, at store.Location, secret *auth.Secret, inConflict bool) error {
@@ -116,7 +130,13 @@ func (a Catalog) listAllPacks(ctx context.Context) (*PackView, error) {
 	return view, err
 }
 
-// Outdated reports whether that has been recorded. A cluster that left in conflict has no say if another was alive there
+// Left reports whether that has been recorded by a cluster that was not in conflict, and so was the archive's own.
+func (a Catalog) Left(ctx context.Context) (bool, error) {
+	marks, err := a.store.List(ctx, outdated)
+	return slices.ContainsFunc(marks, func(mark store.Item) bool { return !strings.Contains(mark.Name, "-") }), err
+}
+
+// Outdated reports whether it has been recorded at all. A cluster that left in conflict has no say if another was alive there
 // after it had spoken.
 func (a Catalog) Outdated(ctx context.Context, view *PackView) (bool, error) {
 	marks, err := a.store.List(ctx, outdated)

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,11 +21,12 @@ import (
 // regroupsAtOnce bounds the logs that are being uploaded, each of which may take a part's memory.
 const regroupsAtOnce = 4
 
-// lateAfter is the age of a pack whose node an erasure may have taken for dead, and so not waited for.
-const lateAfter = 2 * time.Second
+// failuresInARow end a regrouping, since the store is then likely to be away.
+const failuresInARow = 4 * regroupsAtOnce
 
-// erasedLasts is how long uploads that succeed share a listing of erasures. With one each, a slow store would never catch up.
-const erasedLasts = time.Minute
+// erasedLasts is how long the packs of a backlog share a listing of erasures. With one each, a slow store would never catch up.
+// erasedIdle is the longest pause between two of them.
+const erasedLasts, erasedIdle = time.Minute, 250 * time.Millisecond
 
 // A Spool keeps a node's packs on its disk, from when they are made until they are regrouped. Only those that have
 // to wait are synced: a crash may leave holes in chains, which leaders mend. Nothing leaves it unless it is
@@ -33,8 +37,10 @@ type Spool struct {
 	SpoolDisk
 	seq uint64 // belongs to the caller of Add
 	// These belong to the caller of Upload.
-	erased   map[uint64]bool
-	erasedAt time.Time
+	erased               map[uint64]bool
+	erasedAt, uploadedAt time.Time
+	// filed has the sections, by their id, that an unfinished regrouping has dealt with.
+	filed sync.Map
 }
 
 // Spool returns one that has no packs yet.
@@ -73,12 +79,13 @@ func (s *Spool) Sync(p *Pack) error {
 // erased while it waited. It is sent even if none is left, since a hole in the numbers would look like a loss in the store.
 func (s *Spool) Upload(ctx context.Context, p *Pack) (_ *Pack, err error) {
 	defer func() {
-		if err != nil {
+		if s.uploadedAt = time.Now(); err != nil {
 			s.erasedAt = time.Time{}
 		}
 	}()
-	late := !s.archive.WrotePack(p) || time.Since(time.UnixMicro(p.Time)) > lateAfter
-	if late && time.Since(s.erasedAt) > erasedLasts {
+	// An erasure does not wait for a node that seems dead, and this one cannot tell whether it has.
+	backlog := s.erasedAt.After(time.UnixMicro(p.Time)) && time.Since(s.uploadedAt) < erasedIdle
+	if !backlog || time.Since(s.erasedAt) > erasedLasts {
 		if s.erased, err = s.archive.Erased(ctx); err != nil {
 			return nil, err
 		}
@@ -165,7 +172,7 @@ type part struct {
 }
 
 // Regroup copies the sections of some spooled packs, which must be in order, into a log for each unbroken
-// run of each database that is not erased. It may be repeated. Only after it may those packs be withdrawn.
+// run of each database that is not erased. A repeat does only what has failed. Only after it may those packs be withdrawn.
 func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	if len(packs) == 0 {
 		return nil
@@ -177,18 +184,35 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	byGroup, until, pace := map[uint64][]part{}, time.Now().Add(regroupPatience), regroupPace(packs)
 	for _, p := range packs {
 		for _, section := range p.sections {
-			byGroup[section.Group] = append(byGroup[section.Group], part{section: section, pack: p, until: until, pace: pace})
+			next := part{section: section, pack: p, until: until, pace: pace}
+			if _, filed := s.filed.Load(next.id()); !filed && !erased[section.Group] {
+				byGroup[section.Group] = append(byGroup[section.Group], next)
+			}
 		}
 	}
-	g, uploading := errgroup.WithContext(ctx)
+	var g errgroup.Group
+	var failures atomic.Int64
 	g.SetLimit(regroupsAtOnce)
-	for group, parts := range byGroup {
-		if !erased[group] {
-			g.Go(func() error { return s.regroup(uploading, parts) })
+	for _, parts := range byGroup {
+		if failures.Load() >= failuresInARow {
+			break
 		}
+		g.Go(func() error {
+			err := s.regroup(ctx, parts)
+			if failures.Add(1); err == nil {
+				failures.Store(0)
+			}
+			return err
+		})
 	}
-	return g.Wait()
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	s.filed.Clear()
+	return nil
 }
+
+func (p part) id() string { return fmt.Sprint(p.pack.Key(), " ", p.Group, " ", p.To.Index) }
 
 // Withdraw deletes some packs that have been regrouped from the archive.
 func (s *Spool) Withdraw(ctx context.Context, packs []*Pack) error {
@@ -275,6 +299,11 @@ func (s *Spool) upload(ctx context.Context, run []part) error {
 	}
 	sealed, done := s.readParts(ctx, run)
 	defer done()
-	_, err := s.archive.putLog(ctx, sections, sealed)
-	return err
+	if _, err := s.archive.putLog(ctx, sections, sealed); err != nil {
+		return err
+	}
+	for _, p := range run {
+		s.filed.Store(p.id(), nil)
+	}
+	return nil
 }

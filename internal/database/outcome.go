@@ -48,19 +48,26 @@ func (t *tenant) replayKey(j *job) bool {
 
 // refuseCommittedKey is replayKey for the BEGIN of a transaction. If that has to wait for the lock, it is asked again.
 func (t *tenant) refuseCommittedKey(j *job) bool {
-	var found bool
+	var found, undone bool
 	err := t.connect()
 	if err == nil {
 		found, err = t.keys.HasCommitted(j.Key)
 	}
+	if err == nil && found {
+		undone, err = t.keys.IsUndone(j.Key)
+	}
 	switch {
 	case err != nil:
 		t.cannotCheck(j, "a transaction with this key has committed", err)
+	case undone:
+		j.recorded, j.staysInLine = true, true
+		t.holdOr(j, Failure(j.Call, hrana.CodeKeyUndone, "a transaction with this key has committed, and a restore of the "+
+			"database has taken it back. This one was not begun; if the work is to be done again, give it a new key"), NotApplied)
 	case found:
 		t.m.metrics.replays.Inc()
 		j.recorded, j.staysInLine = true, true
 		t.holdOr(j, Failure(j.Call, hrana.CodeKeyCommitted, "a transaction with this key has committed, so this one was "+
-			"not begun. A restore of the database to an earlier moment keeps such keys"), Unknown)
+			"not begun"), Unknown)
 	default:
 		return false
 	}

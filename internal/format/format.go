@@ -87,4 +87,6 @@ const (
 	Archive = 2
 	// Beat is an archive's sign of life, and its table in the root. It needs Fourth.
 	Beat = 1
+	// Coverage is an archive's record of how far it is whole, with the nodes' heads and regroupings. It needs Fifth.
+	Coverage = 1
 )

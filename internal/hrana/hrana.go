@@ -105,6 +105,7 @@ const (
 	CodeKeyExpired     = "IDEMPOTENCY_EXPIRED"  // not run, since an earlier call with its key was
 	CodeKeyMismatch    = "IDEMPOTENCY_MISMATCH" // not run, since another request has had its key
 	CodeKeyCommitted   = "KEY_COMMITTED"        // not begun, since a transaction with its key has committed
+	CodeKeyUndone      = "KEY_UNDONE"           // likewise, and a restore has taken that back
 )
 
 // Error is the failure of a request or a step, as a client receives it.

@@ -74,6 +74,9 @@ func (cs *catalogStore) completeRescue(ctx context.Context, rescues int64) error
 	if err != nil {
 		return err
 	}
+	if err := cs.refill(ctx, latest); err != nil {
+		return err
+	}
 	document, _ := json.Marshal(latest)
 	ifLater := func(sql, rest string) hrana.Statement {
 		return hrana.SQL(sql+` ?1 ->> 'serial' > `+lastSerial+rest, string(document))
@@ -93,6 +96,31 @@ func (cs *catalogStore) completeRescue(ctx context.Context, rescues int64) error
 		return nil // another call has done it
 	}
 	return err
+}
+
+// refill gives a root that was made anew the released migrations, from any shard that has them. It may be repeated.
+func (cs *catalogStore) refill(ctx context.Context, latest restrictions) error {
+	results, err := cs.cluster.Root(ctx, append(slices.Clone(createCatalog), hrana.SQL(`SELECT `+lastSerial))...)
+	if err != nil || results[len(createCatalog)].Rows[0][0].Int != 0 {
+		return err
+	}
+	lacking := slices.Clone(latest.InForce)
+	for _, s := range cs.cluster.Directory().Shards() {
+		for ids := range slices.Chunk(slices.Clone(lacking), scriptsAtOnce) {
+			rows, err := readScripts(ctx, cs.onShard(s), ids)
+			if err != nil && !lacksTable(err) {
+				return err
+			}
+			for _, row := range rows {
+				lacking = slices.DeleteFunc(lacking, func(id int64) bool { return id == row[0].Int })
+				if _, err := cs.cluster.Root(ctx, hrana.SQL(`INSERT OR IGNORE INTO migrations SELECT ?, ?, ?, ? WHERE `+isRescued,
+					row[0].Int, row[1].Text(), string(released), row[2].Text())); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // latestRestrictions fails unless every shard answers.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** It went by what the leader remembered having saved.
 
-**Fix.** It first lists the database's history, and is refused unless that reaches the present. Rot inside an object still shows only when that is read.
+**Fix.** It first lists the database's history, and is refused unless that reaches the present. Rot inside an object was [mended later](undo-of-a-restore-fails-after-unseen-rot.md).
 
 **Test.** `TestARestoreIsRefusedIfTheStoreHasLostWhatItWouldTakeBack` in `test/backup`.
 

@@ -62,7 +62,7 @@ func TestACloneChangesNothingInItsOriginalsArchive(t *testing.T) {
 	s.must(s.node().Delete("shop"))
 	s.awaitSaved()
 	spare := s.sibling() // so far it may have been rolled back
-	spare.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	spare.want(0, "Recovered 2 of 2", "backup recover --lost-at unknown --from", first)
 	spare.wantAccess("acme", leaked, false)
 	spare.wantAccess("acme", good, true)
 	spare.wantAccess("shop", shop, false)
@@ -72,13 +72,13 @@ func TestACloneChangesNothingInItsOriginalsArchive(t *testing.T) {
 	}
 	staging := s.token("acme")
 	spare = spare.destroy()
-	spare.want(0, "needs new tokens", "backup recover --from", first)
+	spare.want(0, "needs new tokens", "backup recover --lost-at unknown --from", first)
 	spare.wantAccess("acme", staging, false)
 	original()
 	s.exec("acme", insert)
 	s.bookmark("acme")
 	spare = spare.destroy()
-	spare.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	spare.want(0, "Recovered 2 of 2", "backup recover --lost-at unknown --from", first)
 	spare.wantAccess("shop", shop, true)
 	spare.wantAccess("acme", staging, false)
 	spare.wantAccess("acme", good, true)
@@ -97,7 +97,7 @@ func TestARollbackThatNobodyNoticedRevivesNoToken(t *testing.T) {
 	back()
 	s.start()
 	s = s.destroy()
-	s.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	s.want(3, "Recovered 2 of 2", "backup recover --lost-at unknown --from", first) // since the cluster has gone on in another
 	s.wantAccess("acme", leaked, false)
 	s.wantAccess("acme", good, true)
 	s.wantSuspended("suspended")

@@ -35,7 +35,7 @@ func TestEveryCommandOfTheManual(t *testing.T) {
 		commands := command.FindAllString(sections[0], -1)
 		cmd := exec.Command("bash", "-ec", `flotilla() { "$0" "$@"; }`+"\n"+strings.Join(commands, ""), harness.Binary(t))
 		cmd.Dir, cmd.Env = dir, append(harness.Command(t).Env,
-			"FLOTILLA_URL="+s.node().URL, "FLOTILLA_TOKEN="+s.Token, "BUCKET="+s.bucket.URL, "BEFORE="+before)
+			"FLOTILLA_URL="+s.node().URL, "FLOTILLA_TOKEN="+s.Token, "BUCKET="+s.bucket.URL, "BEFORE="+before, "LOST="+now())
 		out, err := cmd.CombinedOutput()
 		if sections = sections[1:]; err != nil {
 			t.Fatalf("%s: %v\n%s", heading, err, out)

@@ -141,7 +141,7 @@ func TestUsageSaysWhatARecoveryLacks(t *testing.T) {
 	s.start()
 	used := time.Now().UTC()
 	s = s.destroy()
-	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", s.bucket.URL)
 	for _, path := range []string{"/v1/databases/acme/usage", "/v1/usage", "/v1/usage?deleted=true"} {
 		var got struct {
 			Incomplete bool

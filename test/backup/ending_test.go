@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -26,7 +27,7 @@ func TestARecoverySaysIfTheLastPackIsLostWithAllItsMarkers(t *testing.T) {
 			s.must(os.Remove(path))
 		}
 	}
-	if out := s.want(3, "its last saved writes", "backup recover --from", s.bucket.URL); strings.Contains(out, "idle") {
+	if out := s.want(3, "its last saved writes", "backup recover --lost-at unknown --from", s.bucket.URL); strings.Contains(out, "idle") {
 		t.Error(out)
 	}
 }
@@ -60,4 +61,47 @@ func TestAnErasureAnswersWhatItHasNotErased(t *testing.T) {
 	if !strings.Contains(strings.Join(answer.NotErased, "\n"), "the nodes' logs") {
 		t.Errorf("it names %q", answer.NotErased)
 	}
+}
+
+func TestARecoveryIsCompleteOnlyAsFarAsTheArchiveShows(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	var shard struct {
+		ID uint64 `json:"id,string"`
+	}
+	s.must(s.node().Admin(http.MethodGet, "/v1/databases/_shard-0", nil, &shard))
+	covered := now()
+	s.awaitSaved()
+	s.bucket.Set(storetest.Full)
+	s.exec("acme", insert)
+	uncovered := now()
+	s = s.destroy()
+	s.wantExport("acme", 0, "--at", covered)
+	if _, refusal := s.export("acme", "--at", uncovered); !strings.Contains(refusal, "only known to be saved up to") {
+		t.Errorf("the export of a time that is not saved: %s", refusal)
+	}
+	s.want(3, "only known to be whole up to", "backup recover --at "+uncovered, "--from", s.bucket.URL)
+	s = s.destroy()
+	s.want(3, "repeat this with --lost-at", "backup recover --from", s.bucket.URL)
+	s.want(0, "had been recovered already", "backup recover --lost-at unknown --from", s.bucket.URL)
+
+	for _, path := range storetest.Files(t, s.bucket.Dir, fmt.Sprintf("/lists/%016x/", shard.ID)) {
+		s.must(os.Remove(path))
+	}
+	s.want(3, "has no list for", "backup recover --lost-at unknown --from", s.bucket.URL)
+}
+
+func TestARecoveryNamesTheArchiveInWhichItsClusterWentOn(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	before, first := now(), s.awaitSaved().Archive
+	s.want(0, "", "backup stop")
+	s.start()
+	next := s.awaitSaved().Archive
+	s.destroy().want(3, next, "backup recover --lost-at unknown --from", first)
+	s.sibling().want(0, "Recovered 1 of 1", "backup recover --at "+before, "--from", first)
 }

@@ -26,7 +26,7 @@ func TestArchivesOfEveryFormatAreRecovered(t *testing.T) {
 		dir, _ = filepath.Abs(dir)
 		lost := &site{&harness.Cluster{SecretFile: filepath.Join(dir, "secret")}, t, &storetest.Bucket{URL: "file://" + dir}}
 		s := lost.sibling()
-		s.want(0, "Recovered 2 of 2", "backup recover --from", s.bucket.URL)
+		s.want(0, "Recovered 2 of 2", "backup recover --lost-at unknown --from", s.bucket.URL)
 		s.wantRows("acme", 3)
 		s.wantLimit("acme", 50<<20)
 		s.want(3, "Held: held", "migrate", s.migration("001_row", insert))

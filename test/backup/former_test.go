@@ -19,11 +19,11 @@ func TestAFormerArchiveThatWasClosedRevivesNoToken(t *testing.T) {
 	former.Set(storetest.Full)
 	s.want(0, "", "db revoke acme")
 	s = s.destroy()
-	s.want(3, "needs new tokens", "backup recover --from", former.URL)
+	s.want(3, "needs new tokens", "backup recover --lost-at unknown --from", former.URL)
 	s.wantRows("acme", 0)
 	s.wantAccess("acme", leaked, false)
 	s = s.destroy()
-	s.want(0, "Recovered 1 of 1", "backup recover --keep-tokens --from", former.URL)
+	s.want(0, "Recovered 1 of 1", "backup recover --keep-tokens --lost-at unknown --from", former.URL)
 	s.wantAccess("acme", leaked, true)
 }
 

@@ -47,7 +47,7 @@ func TestTheBackupFollowsDatabasesIntoASecondCell(t *testing.T) {
 		t.Errorf("%+v", st)
 	}
 	s = s.destroy()
-	s.want(0, "Recovered 12 of 12", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 12 of 12", "backup recover --lost-at unknown --from", s.bucket.URL)
 	for _, name := range names[:12] {
 		s.wantRows(name, 5)
 	}
@@ -74,6 +74,6 @@ func TestHistoryOutlivesARescue(t *testing.T) {
 	s.awaitSaved()
 	s.wantExport("acme", 1, "--at", before)
 	s = s.destroy()
-	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantRows("acme", 3)
 }

@@ -17,7 +17,7 @@ func TestAnImportIsStillLeftAloneAfterAnUndeleteAndARecovery(t *testing.T) {
 	s.want(0, "", "db undelete acme")
 	s.awaitSaved()
 	s = s.destroy()
-	s.want(0, "", "backup recover --from", s.bucket.URL)
+	s.want(0, "", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.must(os.WriteFile(filepath.Join(dir, "1_row.sql"), []byte(insert), 0o600))
 	s.want(3, "left alone", "migrate", dir)
 	s.wantRows("own", 1)

@@ -88,7 +88,7 @@ func TestADeletionIsDatedByItsCommitAndOutlastsAPowerLoss(t *testing.T) {
 	s = s.destroy()
 	s.want(0, "Recovered 1 of 1", "backup recover --at "+between, "--from", s.bucket.URL)
 	s.wantRows("late", 0)
-	s.destroy().want(0, "Recovered 0 of 0", "backup recover --from", s.bucket.URL)
+	s.destroy().want(0, "Recovered 0 of 0", "backup recover --lost-at unknown --from", s.bucket.URL)
 }
 
 func TestNamesakesOfAnOutageKeepTheirOrder(t *testing.T) {

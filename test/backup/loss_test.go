@@ -29,7 +29,7 @@ func TestARecoveryRevivesNoToken(t *testing.T) {
 	for _, path := range newest {
 		s.must(os.Remove(path))
 	}
-	s.want(0, "Recovered 2 of 2 databases", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 2 of 2 databases", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantAccess("acme", good, true)
 	s.wantAccess("acme", leaked, false)
 	s.wantAccess("revoked", old, false)

@@ -264,7 +264,7 @@ func (m *model) forkByWrongTime(name, at string, last state) {
 
 // recover requires that each name is as it was, or is named as a problem.
 func (m *model) recover(to moment) {
-	spare, flags := m.sibling(), []string{"--json", "--from", m.bucket.URL}
+	spare, flags := m.sibling(), []string{"--json", "--lost-at", "unknown", "--from", m.bucket.URL}
 	defer harness.Kill(spare.Nodes...)
 	if to.at != "" {
 		flags = append(flags, "--at", to.at)

@@ -50,14 +50,14 @@ func TestARecoveryIsNotResumedWithAnotherTime(t *testing.T) {
 	s.exec("acme", "DELETE FROM t")
 	s.awaitSaved()
 	s = s.destroy()
-	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", s.bucket.URL)
 	harness.Stop(s.Nodes...)
 	for _, n := range s.Nodes {
 		n.Start()
 	}
 	s.WaitReady()
 	s.want(1, "start an empty cluster", "backup recover --at "+before, "--from", s.bucket.URL)
-	s.want(0, "had been recovered already", "backup recover --from", s.bucket.URL)
+	s.want(0, "had been recovered already", "backup recover --lost-at unknown --from", s.bucket.URL)
 }
 
 func TestARecoveryToBeforeARescueRevivesNoToken(t *testing.T) {

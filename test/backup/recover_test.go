@@ -126,12 +126,12 @@ func TestRecoveryAfterEveryNodeIsLost(t *testing.T) {
 	s.awaitSaved()
 
 	stranger := &site{harness.Start(t, harness.Options{Nodes: 1, Secure: true}), t, s.bucket}
-	stranger.want(1, "use the secret file of the cluster that wrote it", "backup recover --from", s.bucket.URL)
+	stranger.want(1, "use the secret file of the cluster that wrote it", "backup recover --lost-at unknown --from", s.bucket.URL)
 	stranger.Nodes[0].Kill()
 
 	s = s.destroy()
 	objects := len(storetest.Files(t, s.bucket.Dir, ""))
-	s.want(0, "Recovered 4 of 4 databases", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 4 of 4 databases", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantRows("acme", 2)
 	s.wantRows("held", 0)
 	s.wantLimit("acme", 50<<20)
@@ -145,7 +145,7 @@ func TestRecoveryAfterEveryNodeIsLost(t *testing.T) {
 	if _, err := s.node().Exec("reborn", "SELECT * FROM t"); err == nil {
 		t.Error("a name leads to its earlier database")
 	}
-	s.want(0, "4 databases had been recovered already", "backup recover --from", s.bucket.URL)
+	s.want(0, "4 databases had been recovered already", "backup recover --lost-at unknown --from", s.bucket.URL)
 
 	s.exec("reborn", "CREATE TABLE t (n INTEGER PRIMARY KEY, pad)")
 	s.want(3, "Held: held", "migrate --retry", s.migration("001_row", insert))
@@ -184,7 +184,7 @@ func TestNoRecoveryRevivesAToken(t *testing.T) {
 			storetest.Damages["corrupt"](t, path)
 		}
 	}
-	s.want(3, "every database needs new tokens", "backup recover --from", s.bucket.URL)
+	s.want(3, "every database needs new tokens", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantRows("acme", 1)
 	s.wantAccess("acme", leaked, false)
 }
@@ -208,7 +208,7 @@ func TestARecoveryResumesAfterItsNodeDies(t *testing.T) {
 	n.Kill()
 	n.Start()
 	s.WaitReady()
-	s.want(0, "had been recovered already", "backup recover --from", s.bucket.URL)
+	s.want(0, "had been recovered already", "backup recover --lost-at unknown --from", s.bucket.URL)
 	for _, name := range names {
 		s.wantRows(name, 1)
 	}
@@ -236,13 +236,13 @@ func TestARecoverySaysWhatItLacks(t *testing.T) {
 	s.must(os.Remove(packs[1]))
 	s.create("taken")
 
-	out := s.want(3, "Recovered 2 of 4 databases", "backup recover --from", s.bucket.URL)
+	out := s.want(3, "Recovered 2 of 4 databases", "backup recover --lost-at unknown --from", s.bucket.URL)
 	for _, text := range []string{"lost: missing", "it ends before a gap", "taken: left alone"} {
 		if !strings.Contains(out, text) || strings.Contains(out, "whole") {
 			t.Errorf("want %q, and nothing of the one that is whole:\n%s", text, out)
 		}
 	}
-	s.want(3, "cut: it ends before a gap", "backup recover --from", s.bucket.URL) // a repeat looks no better
+	s.want(3, "cut: it ends before a gap", "backup recover --lost-at unknown --from", s.bucket.URL) // a repeat looks no better
 	s.wantRows("cut", 1)
 	s.wantRows("whole", 1)
 }

@@ -15,12 +15,12 @@ func TestARepeatedRecoveryNamesWhatDiffers(t *testing.T) {
 	s.create("written", "deleted", "suspended", "idle")
 	s.start()
 	first, spare := s.awaitSaved().Archive, s.sibling()
-	spare.want(0, "Recovered 4 of 4", "backup recover --from", first)
+	spare.want(0, "Recovered 4 of 4", "backup recover --lost-at unknown --from", first)
 	s.exec("written", insert)
 	s.must(s.node().Delete("deleted"))
 	s.want(0, "", "db suspend suspended")
 	s.awaitSaved()
-	out := spare.want(3, "1 database had been recovered already", "backup recover --from", first)
+	out := spare.want(3, "1 database had been recovered already", "backup recover --lost-at unknown --from", first)
 	for _, text := range []string{"written: left alone", "suspended: left alone", "deleted is left from"} {
 		if !strings.Contains(out, text) {
 			t.Errorf("want %q:\n%s", text, out)
@@ -28,7 +28,7 @@ func TestARepeatedRecoveryNamesWhatDiffers(t *testing.T) {
 	}
 	s.want(0, "", "backup stop")
 	s.start()
-	spare.want(3, "idle: left alone: it was recovered from another archive", "backup recover --from", s.awaitSaved().Archive)
+	spare.want(3, "idle: left alone: it was recovered from another archive", "backup recover --lost-at unknown --from", s.awaitSaved().Archive)
 }
 
 func TestARecoveryRemembersAGapThroughARestart(t *testing.T) {
@@ -40,9 +40,9 @@ func TestARecoveryRemembersAGapThroughARestart(t *testing.T) {
 	s.awaitSaved()
 	s = s.destroy()
 	storetest.Damages["corrupt"](t, storetest.Files(t, s.bucket.Dir, "/packs/")[0])
-	s.want(3, "it ends before a gap", "backup recover --from", s.bucket.URL)
+	s.want(3, "it ends before a gap", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.restart(harness.Kill)
-	s.want(3, "it ends before a gap", "backup recover --from", s.bucket.URL)
+	s.want(3, "it ends before a gap", "backup recover --lost-at unknown --from", s.bucket.URL)
 }
 
 func TestARecoveryKeepsOnlyTheTokensThatWereGoodAtTheEnd(t *testing.T) {
@@ -81,18 +81,18 @@ func TestAnArchiveThatWasLeftHearsOfARevocation(t *testing.T) {
 	first := s.awaitSaved().Archive
 	s.want(0, "", "backup stop")
 	spare := s.sibling()
-	spare.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+	spare.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", s.bucket.URL)
 	spare.wantAccess("acme", token, true)
 	s.want(0, "", "db revoke acme")
 	spare = spare.destroy()
-	spare.want(3, "every database needs new tokens", "backup recover --from", s.bucket.URL)
+	spare.want(3, "every database needs new tokens", "backup recover --lost-at unknown --from", s.bucket.URL)
 	spare.wantAccess("acme", token, false)
 
 	s.holdUploads("/db/") // so that the next archive has only its lists
 	s.must(s.node().Admin(http.MethodPut, "/v1/backup", map[string]string{"url": s.bucket.URL}, nil))
 	s.revoke(s.token("acme"))
 	spare = spare.destroy()
-	spare.want(3, "needs new", "backup recover --from", first)
+	spare.want(3, "needs new", "backup recover --lost-at unknown --from", first)
 	spare.wantAccess("acme", token, false)
 }
 
@@ -103,14 +103,14 @@ func TestARehearsalEndsNoToken(t *testing.T) {
 	deleted, revoked := s.token("deleted"), s.token("revoked")
 	s.start()
 	first, spare := s.awaitSaved().Archive, s.sibling()
-	spare.want(0, "", "backup recover --from", first)
+	spare.want(0, "", "backup recover --lost-at unknown --from", first)
 	spare.start()
 	spare.must(spare.node().Delete("deleted"))
 	spare.want(0, "", "db revoke revoked")
 	s.exec("revoked", insert)
 	s.bookmark("revoked")
 	spare = spare.destroy()
-	spare.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	spare.want(0, "Recovered 2 of 2", "backup recover --lost-at unknown --from", first)
 	spare.wantAccess("deleted", deleted, true)
 	spare.wantAccess("revoked", revoked, true)
 }
@@ -129,7 +129,7 @@ func TestARecoveryTakesAGroupThatNoListHasYet(t *testing.T) {
 		s.bookmark(name)
 	}
 	s = s.destroy()
-	s.want(0, "Recovered 4 of 4", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 4 of 4", "backup recover --lost-at unknown --from", s.bucket.URL)
 	for _, name := range names {
 		s.wantRows(name, 1)
 	}
@@ -145,7 +145,8 @@ func TestNoRecoveryRunsAMigrationThatWasWithdrawn(t *testing.T) {
 	s.awaitSaved()
 	inForce := now()
 	s.want(0, "", "migrate --withdraw 001_bad")
-	for _, flags := range []string{"", " --at " + inForce} {
+	s.awaitSaved()
+	for _, flags := range []string{" --lost-at unknown", " --at " + inForce} {
 		s = s.destroy()
 		s.want(0, "Recovered 1 of 1", "backup recover"+flags, "--from", s.bucket.URL)
 		s.want(0, "withdrawn", "migrate")

@@ -147,7 +147,7 @@ func TestTokensThatARescueHasEndedStaySoInARecoveryButItsOwn(t *testing.T) {
 	s.revoke(s.token("acme")) // which succeeds once the list is saved
 	s.awaitSaved()
 	s = s.destroy()
-	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantRows("acme", 0)
 	err := harness.Client{URL: s.node().URL, Token: ended}.Admin(http.MethodGet, "/v1/databases", nil, nil)
 	if harness.Status(err) != http.StatusUnauthorized {

@@ -49,7 +49,7 @@ func TestARecoveryInstallsNoMigrationThatMayHaveBeenWithdrawnWhileBackupWasOff(t
 	s.want(0, "", "backup stop")
 	s.want(0, "", "migrate --withdraw 002_empty")
 	s = s.destroy()
-	s.want(3, "no migration is installed", "backup recover --from", s.bucket.URL)
+	s.want(3, "no migration is installed", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.create("new") // which would fail if it had got the table
 }
 
@@ -67,7 +67,7 @@ func TestAnArchiveThatNoSecretOfTheClusterOpensIsStillMarked(t *testing.T) {
 	s.want(0, "", "db revoke acme")
 	s.must(os.WriteFile(key, sealed, 0o600))
 	s = s.destroy()
-	s.want(3, "needs new tokens", "backup recover --from", s.bucket.URL)
+	s.want(3, "needs new tokens", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantAccess("acme", leaked, false)
 }
 

@@ -47,7 +47,7 @@ func TestTheRepeatOfARevocationMarksTheArchiveOfABackupThatIsOff(t *testing.T) {
 	s.want(0, "", "backup stop")
 	s.wantRepeats(http.MethodPost, s.revocation("acme"))
 	s = s.destroy()
-	s.want(3, "needs new tokens", "backup recover --from", s.bucket.URL)
+	s.want(3, "needs new tokens", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantAccess("acme", leaked, false)
 }
 
@@ -80,7 +80,7 @@ func TestARevocationSucceedsWhileTheDatabasesWritesAreNotSaved(t *testing.T) {
 	s.until("db suspend shop")
 	good := s.token("acme")
 	s = s.destroy()
-	s.try("backup recover --from", s.bucket.URL)
+	s.try("backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantAccess("acme", leaked, false)
 	s.wantAccess("acme", good, true)
 	s.wantSuspended("shop")

@@ -93,3 +93,18 @@ func TestTheRepeatOfARestoreThatUndeletedChangesNothing(t *testing.T) {
 	s.want(0, "Restored", "db restore acme --again --at", before)
 	s.wantRows("acme", 0)
 }
+
+func TestTheListOfDeletedDatabasesNeedsTheDirectory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	s.must(s.node().Delete("acme"))
+	s.want(0, "Undeleted", "db undelete acme")
+	harness.Kill(s.Nodes[1:]...)
+	var list struct{ Databases []any }
+	client := harness.Client{URL: s.node().URL, Token: s.Token}
+	if err := client.Admin(http.MethodGet, "/v1/databases?deleted=1", nil, &list); err == nil && len(list.Databases) > 0 {
+		t.Errorf("it lists %v", list.Databases)
+	}
+}

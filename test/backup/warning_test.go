@@ -65,7 +65,7 @@ func TestWhatTakesAccessAwaySucceedsOnlyOnceItIsSaved(t *testing.T) {
 		s.until(words)
 	}
 	s = s.destroy()
-	s.want(0, "Recovered 3 of 3", "backup recover --from", s.bucket.URL)
+	s.want(0, "Recovered 3 of 3", "backup recover --lost-at unknown --from", s.bucket.URL)
 	s.wantAccess("acme", ofAcme, false)
 	s.wantAccess("acme", later, true)
 	s.wantAccess("shop", ofShop, false)

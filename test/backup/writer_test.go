@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -66,7 +68,7 @@ func TestACloneOfAnIdleClusterChangesNothingInItsArchive(t *testing.T) {
 	s.awaitSaved()
 
 	s = s.destroy()
-	s.want(0, "Recovered 2 of 2", "backup recover --from", first)
+	s.want(0, "Recovered 2 of 2", "backup recover --lost-at unknown --from", first)
 	s.wantRows("acme", 0)
 	s.wantAccess("shop", good, true)
 	s.wantRows("shop", 0)
@@ -89,6 +91,13 @@ func TestAClusterThatACloneHasReplacedStopsSaving(t *testing.T) {
 	moved.exec("acme", insert)
 	moved.awaitSaved()
 	moved.wantExport("acme", 1)
+	s.Eventually("the archive is marked", func() error {
+		if len(storetest.Files(t, s.bucket.Dir, "/contested/")) == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	s.sibling().want(3, "two clusters have written", "backup recover --lost-at unknown --from", s.bucket.URL)
 }
 
 // forgetPlaces makes the next start of some nodes look like one after a reboot.
@@ -183,4 +192,50 @@ func TestAStaleCopyDoesNotShutOutAnOriginalThatHasNeverBeaten(t *testing.T) {
 	n.Start()
 	s.WaitReady()
 	s.want(0, "", "backup rekey") // which reads the beat
+}
+
+func TestAWatchGoesOnAfterARestart(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.exec("acme", insert)
+	s.awaitSaved()
+	n := s.Nodes[0]
+	n.Kill()
+	s.forgetPlaces(n)
+	n.Start()
+	s.WaitReady()
+	s.exec("acme", insert)
+	var history struct {
+		Ranges []struct{ To struct{ Time string } }
+	}
+	s.must(s.node().Admin(http.MethodGet, "/v1/databases/acme/history", nil, &history))
+	s.want(0, "", "db fork acme copy --at", history.Ranges[0].To.Time)
+	s.wantRows("copy", 1)
+	for range 12 { // no process lives for a whole watch
+		if time.Sleep(15 * time.Second); len(storetest.Files(t, s.bucket.Dir, ".base")) > 1 {
+			return
+		}
+		n.Kill()
+		n.Start()
+		s.WaitReady()
+	}
+	t.Error("nothing has been saved")
+}
+
+func TestACopyWithoutItsRootIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	harness.Kill(s.Nodes...)
+	s.forgetPlaces(s.Nodes...)
+	s.Nodes[0].Start()
+	time.Sleep(45 * time.Second)
+	for _, path := range storetest.Files(t, s.Nodes[0].Dir, ".place") {
+		if place, _ := os.ReadFile(path); bytes.Count(place, []byte("\n")) == 1 { // a watch has a second line
+			t.Error("it has been admitted")
+		}
+	}
 }

@@ -67,7 +67,7 @@ func TestARecoveredClusterKeepsItsSettings(t *testing.T) {
 	f.Nodes[0].Token = f.Token
 	f.Nodes[0].Start()
 	f.Init()
-	f.insist("", "backup", "recover", "--from", bucket, "--keep-tokens")
+	f.insist("", "backup", "recover", "--lost-at", "unknown", "--from", bucket, "--keep-tokens")
 
 	f.expect("acme", cursor, "recovered")
 	f.exec("exempt", "INSERT INTO t VALUES (1, 'unrecorded')")

@@ -66,7 +66,7 @@ func (f facts) checkRecovery(t *testing.T, lost *harness.Cluster) {
 	n.Start()
 	defer n.Kill()
 	c.Init()
-	run(t, command(t, n, "backup", "recover", "--from", "file://"+filepath.Join(lost.Nodes[0].WorkDir, backupDir)))
+	run(t, command(t, n, "backup", "recover", "--lost-at", "unknown", "--from", "file://"+filepath.Join(lost.Nodes[0].WorkDir, backupDir)))
 
 	same(t, "the recovered migrations", migrations(t, n), f.Migrations)
 	for _, k := range f.Keys {

@@ -1,6 +1,7 @@
 package saver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 
 // A deletion stops the writes, then saves, and only then destroys. No end waits in memory alone:
 //
-//   - The leader saves the last state at once, if the archive's chain reaches it ([Saver.SaveEnd]).
+//   - The leader saves the last state at once, if the archive's chain reaches it and reads back ([Saver.SaveEnd]).
 //   - Otherwise each replica is kept on its disk, until one of them has saved its whole file.
 //   - The directory's own record is saved with its next list, which covers the groups that leave no replica.
 
@@ -48,10 +49,22 @@ func (s *Saver) SaveEnd(ctx context.Context, e backup.Epitaph, last commit.Posit
 	h, err := s.nearPacks().History(ctx, e.Database, time.Now())
 	if err != nil {
 		return err
-	} else if !reaches(h, s.archive.Point(last)) {
-		return h.EndedUnsaved()
+	} else if has, err := s.holds(ctx, h, s.archive.Point(last)); !has {
+		return cmp.Or(err, error(h.EndedUnsaved()))
 	}
 	return s.archive.PutEnd(ctx, e, s.archive.Point(last))
+}
+
+// holds is reaches for whoever is about to destroy a state. It reads the chain back.
+func (s *Saver) holds(ctx context.Context, h *backup.History, p backup.Point) (bool, error) {
+	if !reaches(h, p) {
+		return false, nil
+	}
+	err := h.LastChain().ReadBack(ctx, s.archive)
+	if errors.Is(err, backup.ErrDamaged) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func reaches(h *backup.History, p backup.Point) bool {
@@ -154,9 +167,11 @@ func (s *Saver) saveRemains(ctx context.Context, r Remains, since time.Time) err
 	}
 	var to backup.Point
 	s.openingRemains.Lock()
-	err = r.Open(func(file *io.SectionReader, last commit.Position, settings membership.Settings) (err error) {
+	err = r.Open(func(file *io.SectionReader, last commit.Position, settings membership.Settings) error {
 		last.Time = r.Since.UnixMicro()
-		if to, e.Config = s.archive.Point(last), backup.EncodeSettings(settings); !reaches(h, to) {
+		to, e.Config = s.archive.Point(last), backup.EncodeSettings(settings)
+		has, err := s.holds(ctx, h, to)
+		if err == nil && !has {
 			_, err = s.archive.PutBase(ctx, r.Database, backup.Point{}, to, versioned{file, last.File})
 		}
 		return err
@@ -183,7 +198,7 @@ func (s *Saver) FlushEnds(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lastPackTime)
 	defer cancel()
-	s.await(ctx, func() bool {
+	s.awaitWalking(ctx, func() bool {
 		for _, d := range s.databases {
 			if !d.tenant() && d.documentSavedAt.Before(asked) {
 				return !s.mayWrite()
@@ -203,8 +218,9 @@ func (s *Saver) Forget(groups []uint64) bool {
 
 // reportRemains counts them as unsaved since their deletion, and so the replicas that have yet to become some.
 func (s *Saver) reportRemains(r *Report) {
-	count := func(group uint64, since time.Time) {
-		r.Ending = append(r.Ending, group)
+	count := func(db backup.Database, since time.Time) {
+		r.Ending = append(r.Ending, db.Group)
+		r.noteLag(db, time.Since(since))
 		if r.Lag = max(r.Lag, time.Since(since)); time.Since(since) > MaxLag {
 			r.Behind++
 		}
@@ -212,12 +228,12 @@ func (s *Saver) reportRemains(r *Report) {
 	s.mu.Lock()
 	for group, p := range s.replicas {
 		if !p.deleted.IsZero() {
-			count(group, p.deleted)
+			count(backup.Database{Name: p.name, Group: group}, p.deleted)
 		}
 	}
 	s.mu.Unlock()
 	for _, kept := range s.o.Source.Remains() {
-		count(kept.Group, kept.Since)
+		count(kept.Database, kept.Since)
 	}
 }
 

@@ -1,6 +1,7 @@
 package saver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,18 +18,32 @@ type job func(s *Saver, ctx context.Context, d *database, was database) error
 // A workerPool is the goroutines that do the same kinds of job.
 type workerPool struct {
 	next func(d *database, now time.Time) job
-	// idleAt is Saver.changes as one of them last found no job, so that the others need not look.
-	idleAt uint64
+	worklist
 }
 
-// work does a workerPool's jobs, first for the database that has been unsaved the longest.
+func newWorkerPool(next func(d *database, now time.Time) job) *workerPool {
+	return &workerPool{next, worklist{order: jobOrder, due: func(d *database, now time.Time) bool {
+		return !d.busy && !now.Before(d.resumeAt) && next(d, now) != nil
+	}}}
+}
+
+// jobOrder puts last those that keep failing, which must not starve the others. The cluster's own lists, which say what
+// is missing, come before the tenants, and then whichever has been unsaved the longest.
+func jobOrder(a, b *database) int {
+	return cmp.Or(cmp.Compare(a.failure.failures, b.failure.failures), trueFirst(!a.tenant(), !b.tenant()),
+		a.savedAt().Compare(b.savedAt()))
+}
+
+// work does a workerPool's jobs.
 func (s *Saver) work(ctx context.Context, c *workerPool) {
 	for {
 		var do job
 		var d *database
 		var was database
 		if !s.await(ctx, func() bool {
-			if d, do = s.pick(c); d != nil {
+			now := time.Now()
+			if d = c.take(s, now); d != nil {
+				do = c.next(d, now)
 				d.busy, was = true, *d
 			}
 			return d != nil
@@ -47,30 +62,6 @@ func (s *Saver) work(ctx context.Context, c *workerPool) {
 			s.broadcast()
 		}
 	}
-}
-
-func (s *Saver) pick(c *workerPool) (best *database, do job) {
-	if !s.mayWrite() || c.idleAt == s.changes {
-		return nil, nil
-	}
-	now := time.Now()
-	for _, d := range s.databases {
-		if d.busy || now.Before(d.resumeAt) {
-			continue
-		}
-		// Those that keep failing must not starve the others.
-		if best != nil && (d.failure.failures > best.failure.failures ||
-			d.failure.failures == best.failure.failures && !d.savedAt().Before(best.savedAt())) {
-			continue
-		}
-		if j := c.next(d, now); j != nil {
-			best, do = d, j
-		}
-	}
-	if best == nil {
-		c.idleAt = s.changes
-	}
-	return best, do
 }
 
 func (s *Saver) nearPacks() *backup.Packs {

@@ -2,7 +2,6 @@ package saver
 
 import (
 	"fmt"
-	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,19 +27,5 @@ func TestTheArchiveAloneHasEveryAcknowledgedWrite(t *testing.T) {
 		w := newWorld(t, 0, 1, 1)
 		w.write(w.groups[0], 100)
 		knownbug.Expect(t, "recovery-lacks-the-last-seconds", w.silentlyShort(w.groups[0]))
-	})
-}
-
-func TestARollbackOfTheWholeStoreShowsWithNoNodeLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, earlier := newWorld(t, 0, 1, 1), t.TempDir()
-		synctest.Wait()
-		must(t, os.CopyFS(earlier, os.DirFS(w.dir)))
-		w.writeForGood(w.groups[0])
-		w.nodes[0].stop()
-		must(t, w.silentlyShort(w.groups[0]))
-		must(t, os.RemoveAll(w.dir))
-		must(t, os.CopyFS(w.dir, os.DirFS(earlier)))
-		knownbug.Expect(t, "recovery-from-a-rolled-back-bucket-exits-0", w.silentlyShort(w.groups[0]))
 	})
 }

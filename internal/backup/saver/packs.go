@@ -216,7 +216,9 @@ type tidier struct {
 	earlier   map[string]uint64
 	listed    bool
 	regrouped uint64 // the last such pack of this run; the node relies on none up to there
-	undeleted error  // why the last view still has some of those
+	// unfinished are the packs of a regrouping that has failed. With later ones, it might never end.
+	unfinished []*backup.Pack
+	undeleted  error // why the last view still has some of those
 }
 
 // tidy watches the packs that are in the archive, and regroups them.
@@ -369,18 +371,20 @@ func (s *tidier) regroup(ctx context.Context, view *backup.PackView) error {
 			return err
 		}
 	}
-	var own []*backup.Pack
 	s.update(func() {
-		if s.regroupDue() || slices.ContainsFunc(s.uploaded, func(p *backup.Pack) bool { return p.Holds(erased) }) {
-			own = s.uploaded
+		due := s.regroupDue() || slices.ContainsFunc(s.uploaded, func(p *backup.Pack) bool { return p.Holds(erased) })
+		if due && s.unfinished == nil {
+			s.unfinished = s.uploaded
 		}
 	})
+	own := s.unfinished
 	if len(own) == 0 {
 		return s.regroupAbandoned(ctx, view, erased)
 	}
-	if err := s.spool.Regroup(ctx, own); err != nil {
+	if err := s.file(ctx, own); err != nil {
 		return err
 	}
+	s.unfinished = nil
 	for _, p := range own {
 		s.spool.Drop(p)
 		s.regrouped = p.Seq
@@ -402,6 +406,15 @@ func (s *tidier) regroup(ctx context.Context, view *backup.PackView) error {
 		return nil
 	}
 	return s.spool.Withdraw(ctx, own)
+}
+
+// file regroups the first packs of one run, and notes that.
+func (s *tidier) file(ctx context.Context, packs []*backup.Pack) error {
+	err := s.spool.Regroup(ctx, packs)
+	if err != nil || len(packs) == 0 || !s.o.allowsFifth() {
+		return err
+	}
+	return s.spool.NoteRegrouped(ctx, packs[len(packs)-1])
 }
 
 // regroupAbandoned regroups the first packs of one run whose process has gone. That is certain of the node's
@@ -438,7 +451,7 @@ func (s *tidier) regroupAbandoned(ctx context.Context, view *backup.PackView, er
 		}
 		adopted, room = append(adopted, p), room-p.Size
 	}
-	err := s.spool.Regroup(ctx, adopted)
+	err := s.file(ctx, adopted)
 	if err == nil {
 		err = s.spool.Withdraw(ctx, adopted)
 	}

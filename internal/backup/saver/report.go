@@ -76,6 +76,25 @@ type Report struct {
 	// Stalled says that it cannot use the archive now.
 	Stalled  bool
 	Problems []Problem
+	// Late are the databases whose lag is over handoverTime, and Usual is the Lag of the others. HasHeads says
+	// that the node has saved some. They need format.Fifth.
+	Late     []Late        `json:",omitempty"`
+	Usual    time.Duration `json:",omitempty"`
+	HasHeads bool          `json:",omitempty"`
+}
+
+// Late is a database and its lag.
+type Late struct {
+	backup.Database
+	Lag time.Duration
+}
+
+func (r *Report) noteLag(db backup.Database, lag time.Duration) {
+	if lag > handoverTime {
+		r.Late = append(r.Late, Late{db, lag})
+	} else {
+		r.Usual = max(r.Usual, lag)
+	}
 }
 
 // A chore is work that is not for one database.
@@ -92,6 +111,7 @@ const (
 	readingBack
 	readingDeleted
 	sweeping
+	savingHeads
 	numChores
 )
 
@@ -99,6 +119,7 @@ var choreNames = [numChores]string{
 	"reading the archive's key", "spooling a pack", "uploading the packs from before a restart",
 	"uploading a pack", "listing the packs", "regrouping packs",
 	"saving a deleted database", "reading objects back", "reading deleted databases back", "deleting what has expired",
+	"recording where the histories end",
 }
 
 // An attempt is the last at some work.
@@ -192,7 +213,7 @@ func (s *Saver) Glance(ctx context.Context) Report {
 	if s.Archive() != nil {
 		s.scan()
 	}
-	s.await(ctx, func() bool {
+	s.awaitWalking(ctx, func() bool {
 		for _, d := range s.databases {
 			fresh := time.Since(d.savedAt()) > 2*packEvery && time.Since(d.since) < handoverTime
 			if (fresh || !d.plan.wantedAt.IsZero()) && s.mayWrite() {
@@ -207,6 +228,7 @@ func (s *Saver) Glance(ctx context.Context) Report {
 		for _, replica := range s.o.Source.Replicas() {
 			if replica.Current {
 				r.Revisions[replica.Group], r.Behind, r.Lag = replica.Revision, r.Behind+1, time.Since(s.started)
+				r.noteLag(replica.Database, math.MaxInt64)
 			}
 		}
 	}
@@ -215,6 +237,9 @@ func (s *Saver) Glance(ctx context.Context) Report {
 	s.reportChores(&r)
 	r.Stalled = len(r.Problems) > 0 && (!s.mayWrite() || max(s.chores[readingBack].failures, s.chores[readingDeleted].failures) > 1)
 	s.reportDatabases(&r)
+	if r.HasHeads = !s.headsSavedAt.IsZero(); !s.o.allowsFifth() {
+		r.Late, r.Usual = nil, 0
+	}
 	return r
 }
 
@@ -271,6 +296,7 @@ func (s *Saver) reportDatabases(r *Report) {
 			r.Behind++
 		}
 		r.Lag = max(r.Lag, min(lag, time.Since(s.archive.Started)))
+		r.noteLag(d.Database, lag)
 		if d.awaits(s.verifyFrom) {
 			r.Unverified++
 		}

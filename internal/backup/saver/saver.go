@@ -133,7 +133,11 @@ type Options struct {
 	Barred bool
 	// OldLeaders, if set, reports whether a leader may ignore [Question.Urgent]. No log then waits for an upload.
 	OldLeaders func() bool
+	// AllowsFifth, if set, reports whether it may save what format.Coverage numbers.
+	AllowsFifth func() bool
 }
+
+func (o *Options) allowsFifth() bool { return o.AllowsFifth != nil && o.AllowsFifth() }
 
 // A Saver is safe for concurrent use.
 type Saver struct {
@@ -157,25 +161,26 @@ type Saver struct {
 
 	mu sync.Mutex
 	// changed is broadcast whenever there may be other work, or some has ended.
-	changed     *sync.Cond
-	changes     uint64               // counts those times
-	databases   map[uint64]*database // those that it leads
-	replicas    map[uint64]presence
-	awayAt      time.Time // when the key last could not be read, or it was barred; peers may be so a little longer
-	plannedUpTo time.Time // see planInTurn
-	alarmedAt   time.Time // when a loss last had every chain looked for
-	alarmDue    bool      // another has been found since
-	lookedUpTo  time.Time // by the store's clock; see lookForRollback
-	sampledAt   time.Time // when a report last had some looked for
-	scannedAt   time.Time
-	packedAt    time.Time
-	packs       *backup.Packs
-	queue       []*queued      // in the spool, and not yet in the archive
-	uploaded    []*backup.Pack // in both
-	spooled     amount
-	leftover    int64 // the bytes that earlier processes have left in the spool
-	spoolLimit  int64 // as of the last pack
-	chores      [numChores]attempt
+	changed      *sync.Cond
+	changes      uint64               // counts those times
+	databases    map[uint64]*database // those that it leads
+	replicas     map[uint64]presence
+	awayAt       time.Time // when the key last could not be read, or it was barred; peers may be so a little longer
+	plannedUpTo  time.Time // see planInTurn
+	alarmedAt    time.Time // when a loss last had every chain looked for
+	alarmDue     bool      // another has been found since
+	lookedUpTo   time.Time // by the store's clock; see lookForRollback
+	sampledAt    time.Time // when a report last had some looked for
+	scannedAt    time.Time
+	headsSavedAt time.Time
+	packedAt     time.Time
+	packs        *backup.Packs
+	queue        []*queued      // in the spool, and not yet in the archive
+	uploaded     []*backup.Pack // in both
+	spooled      amount
+	leftover     int64 // the bytes that earlier processes have left in the spool
+	spoolLimit   int64 // as of the last pack
+	chores       [numChores]attempt
 	// verifyFrom is when an operator last asked for everything to be read back, and drillFrom restored too.
 	verifyFrom, drillFrom time.Time
 	// lostPack is the last sign that one was lost or damaged, and doubt the last backup.PackView.Doubt.
@@ -237,9 +242,10 @@ func (s *Saver) Run(ctx context.Context) {
 	go s.readBackDeleted(ctx)
 	go s.tendRemains(ctx)
 	go s.sweepRest(ctx)
+	go s.saveHeads(ctx)
 	go s.releaseFollowers(ctx)
 	go s.keepReserve(ctx)
-	light, bases := &workerPool{next: (*database).nextLightJob}, &workerPool{next: (*database).nextBaseJob}
+	light, bases := newWorkerPool((*database).nextLightJob), newWorkerPool((*database).nextBaseJob)
 	for range planners {
 		go s.work(ctx, light)
 	}

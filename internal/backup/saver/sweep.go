@@ -26,17 +26,22 @@ func (s *Saver) sweep(ctx context.Context, d *database, was database) error {
 	return err
 }
 
-// sweepRest runs on every node, since any may become the steward.
+// sweepRest runs on every node, since any may become the steward. The databases that have ended take a listing each.
 func (s *Saver) sweepRest(ctx context.Context) {
-	for last := time.Now(); sleep(ctx, packEvery) && s.await(ctx, s.mayWrite); {
-		keep := s.o.Source.Keep()
-		if time.Since(last) >= min(sweepRestEvery, keep) && s.attempt(sweeping, func() error {
-			if !s.o.Source.Steward() {
-				return nil
+	restAt, endedAt := time.Now(), time.Now()
+	for sleep(ctx, packEvery) && s.await(ctx, s.mayWrite) {
+		keep, a := s.o.Source.Keep(), s.archive.Catalog()
+		sweep := func(last *time.Time, every time.Duration, do func() error) {
+			if time.Since(*last) >= every && s.attempt(sweeping, func() error {
+				if !s.o.Source.Steward() {
+					return nil
+				}
+				return do()
+			}) == nil {
+				*last = time.Now()
 			}
-			return s.archive.Catalog().SweepRest(ctx, keep, s.o.Source.Ended)
-		}) == nil {
-			last = time.Now()
 		}
+		sweep(&restAt, min(sweepRestEvery, keep), func() error { return a.SweepRest(ctx, keep, s.o.Source.Ended) })
+		sweep(&endedAt, min(day, keep/4), func() error { return a.SweepEnded(ctx, keep) })
 	}
 }

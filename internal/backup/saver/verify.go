@@ -1,6 +1,7 @@
 package saver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -39,12 +40,16 @@ func (s *Saver) planOldest(count int) {
 // readBack finds the damage that no listing shows. It does not mark a database busy, since it takes long.
 func (s *Saver) readBack(ctx context.Context) {
 	var next time.Time // when the reads so far have been paid for
+	list := worklist{order: verifyOrder, due: func(d *database, now time.Time) bool {
+		unasked := now.After(next) && now.Sub(d.since) > time.Hour && (now.Sub(d.verifiedAt) > day || d.drillDue())
+		return (d.awaits(s.verifyFrom) || unasked) && d.plan.wantedAt.IsZero()
+	}}
 	for {
 		var d *database
 		var since time.Time
 		var drill bool
 		if !s.await(ctx, func() bool {
-			d, since = s.nextToVerify(time.Now().After(next)), s.verifyFrom
+			d, since = list.take(s, time.Now()), s.verifyFrom
 			drill = d != nil && (d.drillDue() || d.awaits(s.drillFrom))
 			return d != nil
 		}) {
@@ -67,22 +72,39 @@ func (s *Saver) readBack(ctx context.Context) {
 	}
 }
 
-func (s *Saver) nextToVerify(unasked bool) (oldest *database) {
-	for _, d := range s.databases {
-		due := d.awaits(s.verifyFrom) ||
-			unasked && (time.Since(d.verifiedAt) > day || d.drillDue()) && time.Since(d.since) > time.Hour
-		if due && d.plan.wantedAt.IsZero() && s.mayWrite() && (oldest == nil || d.verifiesBefore(oldest)) {
-			oldest = d
-		}
-	}
-	return oldest
+func verifyOrder(a, b *database) int {
+	return cmp.Or(trueFirst(a.drillDue(), b.drillDue()), a.verifiedAt.Compare(b.verifiedAt))
 }
 
-func (d *database) verifiesBefore(other *database) bool {
-	if d.drillDue() != other.drillDue() {
-		return d.drillDue()
+// Secure returns nil once all of a database so far has been read back, after it has been saved anew if need be.
+func (s *Saver) Secure(ctx context.Context, group uint64) error {
+	const attempts = 3
+	err := errors.New("it cannot be saved now")
+	d, present := s.sight(group)
+	for i := 0; i < attempts && d != nil; i++ {
+		var saved bool
+		var known loss
+		s.update(d.wantPlan)
+		waiting, cancel := context.WithTimeout(ctx, giveUpAfter)
+		s.await(waiting, func() bool {
+			saved, known = d.base == soundBase && d.plan.wantedAt.IsZero() && d.has(present.now.Point), d.lost
+			return saved || s.databases[group] != d || !s.mayWrite()
+		})
+		if cancel(); !saved {
+			break
+		}
+		if _, err := s.verify(ctx, d, time.Now(), false); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		found := d.lost
+		s.mu.Unlock()
+		if found == known {
+			return nil
+		}
+		err = errors.New(found.what)
 	}
-	return d.verifiedAt.Before(other.verifiedAt)
+	return err
 }
 
 // noteDamage has a database saved again, one of whose objects cannot be read.

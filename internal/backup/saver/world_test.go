@@ -49,6 +49,7 @@ type world struct {
 	stuck           bool          // no file or log can be read
 	barred          bool          // savers begin so
 	oldLeaders      bool
+	fifth           bool          // the cluster has that version
 	mendTime        time.Duration // that each read of a log takes, which counts as part of its upload
 	planTime        time.Duration // that each look at a chain takes
 }
@@ -133,7 +134,8 @@ func (w *world) startWith(number int, spoolDir string) *node {
 	n.Saver = New(Options{
 		Archive: location, Node: fmt.Sprint("n", number), Source: (*nodeSource)(n), Log: slog.New(slog.DiscardHandler),
 		SpoolLimit: 1 << 20, Spare: (*nodeSource)(n).spare, Barred: w.barred, OldLeaders: (*nodeSource)(n).hasOldLeaders,
-		Spool: backup.SpoolDisk{FS: spool, Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
+		AllowsFifth: (*nodeSource)(n).allowsFifth,
+		Spool:       backup.SpoolDisk{FS: spool, Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
 	})
 	ctx, cancel := context.WithCancel(w.t.Context())
 	done := make(chan struct{})
@@ -282,6 +284,11 @@ func (n *nodeSource) spare() int64 {
 func (n *nodeSource) hasOldLeaders() bool {
 	defer n.lock()()
 	return n.oldLeaders
+}
+
+func (n *nodeSource) allowsFifth() bool {
+	defer n.lock()()
+	return n.fifth
 }
 
 func (n *nodeSource) Near(node string) bool {

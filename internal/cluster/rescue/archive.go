@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
@@ -61,7 +62,8 @@ type Saved struct {
 	SuspensionVersion uint32
 	Deleted           bool
 
-	// Revoked and Restrictions are the root's.
+	// Revoked, Restrictions and Feed are the root's.
+	Feed         feed.Setting `json:",omitzero"`
 	Revoked      auth.Revoked
 	Restrictions string
 }
@@ -141,6 +143,10 @@ func (p *target) namedByDamaged() []multiraft.Member {
 	return s.Config.Members
 }
 
+func (r *rescue) isLost(node string) bool {
+	return slices.Contains(r.lost, node) || r.members.View().GivenUp(node)
+}
+
 // fencesAllOf reports whether the rescue gives up every replica that a group may still have. A disk that has only
 // been unmounted could return and serve, unless some copy names it or its node is lost.
 //
@@ -148,15 +154,14 @@ func (p *target) namedByDamaged() []multiraft.Member {
 // has nothing to return with. Unless most of those named are lost, the group may be anywhere, so that must hold for all nodes.
 func (r *rescue) fencesAllOf(ctx context.Context, p *target) bool {
 	v := r.members.View()
-	lost := func(node string) bool { return slices.Contains(r.lost, node) || v.GivenUp(node) }
-	left := slices.DeleteFunc(slices.Clone(p.Nodes), lost)
+	left := slices.DeleteFunc(slices.Clone(p.Nodes), r.isLost)
 	switch {
 	case p.Config != nil || len(left) == 0:
 		return true
 	case r.savedOf == nil || len(r.lost) == 0 && len(left) == len(p.Nodes):
 		return false
 	case 2*len(left) >= len(p.Nodes):
-		left = slices.DeleteFunc(topology.Names(v.Members()), lost)
+		left = slices.DeleteFunc(topology.Names(v.Members()), r.isLost)
 	}
 	r.disksAsked.Do(func() {
 		r.disks = r.groups.Inventory(v, remote.Selection{Lost: r.roll.Answering()}) // which only lists their identities
@@ -211,6 +216,10 @@ func (s *Saved) passes(last membership.Origin) bool {
 
 // warning is what the operator must know of a successor, if anything.
 func (s successor) warning(name string) string {
+	if name == topology.RootName && s.Group != 0 && s.from.Node == "" {
+		return "No replica of _root was left, so it has been made anew from the other nodes and the backup. Run " +
+			"'flotilla migrate' with your folder, since a migration that was not yet released is missing."
+	}
 	if s.passedOver != "" && !s.Short {
 		return fmt.Sprintf("The copy of %q on %s had got further, but is damaged, so writes may be missing. "+
 			"It stays set aside, and 'flotilla salvage' reads it.", name, s.passedOver)

@@ -121,7 +121,7 @@ func (op *Operator) seal(ctx context.Context, group uint64) error {
 }
 
 // usable returns the sources that a group may go on from, the furthest first, or why there is none. A part
-// of the directory can do without, and so can a tenant that the backup has.
+// of the directory can do without, and so can a root whose nodes are all lost, and a tenant that the backup has.
 func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]source, error) {
 	slices.SortFunc(sources, func(a, b source) int {
 		return cmp.Or(proof.Further(b.Copy, a.Copy), cmp.Compare(a.Node, b.Node))
@@ -161,7 +161,12 @@ func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]sou
 }
 
 func (r *rescue) noSource(p *target) error {
-	if p.saved.At.Group != 0 || r.from == "" && topology.IsSystem(p.name) && p.name != topology.RootName {
+	mayStartEmpty := r.from == "" && topology.IsSystem(p.name)
+	if p.name == topology.RootName { // whose topology every node has, and whose migrations the shards have
+		remains := func(node string) bool { return !r.isLost(node) }
+		mayStartEmpty = mayStartEmpty && len(p.sources) == 0 && !slices.ContainsFunc(p.Nodes, remains)
+	}
+	if p.saved.At.Group != 0 || mayStartEmpty {
 		return nil
 	}
 	return fmt.Errorf("%w: no node has a sound replica of %q, in service or set aside; "+
@@ -173,7 +178,7 @@ type founding struct {
 	Group uint64
 	// Config has the name and settings. Those that a tenant chooses are taken from the copy.
 	Config multiraft.Config
-	// Copy is the ID of the set-aside copy that it begins as. Without one a shard is empty, and a tenant as Saved.
+	// Copy is the ID of the set-aside copy that it begins as. Without one a system database is empty, and a tenant as Saved.
 	Copy    string
 	History []membership.TermStart
 	Saved   Saved

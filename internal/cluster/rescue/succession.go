@@ -16,6 +16,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
@@ -170,7 +171,9 @@ type rootChange struct {
 	Root    topology.System
 	Missing []topology.Identity
 	Lost    []string
-	Revoked auth.Revoked // as the backup has them
+	// Revoked and Feed are as the backup has them.
+	Revoked auth.Revoked
+	Feed    feed.Setting `json:",omitzero"`
 	// EndTokens is for those that the cluster has made, and EndSigned for those from the secret, but the Caller.
 	// They need format.Fourth.
 	EndTokens bool        `json:",omitempty"`
@@ -197,7 +200,7 @@ func (r *rescue) succeedRoot(ctx context.Context, p *target, sources []source) (
 		return next, err
 	}
 	p.revoked = !r.keepsTokens && r.members.View().Allows(format.Fourth)
-	change := rootChange{Old: p.Group, Root: root, Missing: r.missing, Lost: r.lost, Revoked: p.saved.Revoked}
+	change := rootChange{Old: p.Group, Root: root, Missing: r.missing, Lost: r.lost, Revoked: p.saved.Revoked, Feed: p.saved.Feed}
 	if r.members.View().Allows(format.Fourth) {
 		change.EndTokens, change.EndSigned, change.Caller = p.revoked, p.revoked && !r.onProvenDisk(p), auth.Caller(ctx).Digest
 	}
@@ -224,6 +227,9 @@ func (op *Operator) changeRootHere(ctx context.Context, q rootChange) (rpc.None,
 		t.GiveUp(q.Missing, q.Lost)
 		if t.Revoked = t.Revoked.Union(q.Revoked); q.EndTokens {
 			t.Revoked = t.Revoked.WithAllEnded(t.Cluster)
+		}
+		if q.Feed.Edition > t.Feed.Edition {
+			t.Feed = q.Feed
 		}
 		if q.EndSigned {
 			t.Revoked = t.Revoked.WithSignedEnded()

@@ -174,7 +174,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		if source != c.Name {
 			err = f.leave(ctx, b.o.TempDir)
 		} else if f.bookmark = reached.Bookmark; !at.Latest() {
-			how := door.Replacement{OtherLife: h.Group != last.Group}
+			how := door.Replacement{Keys: b.carrying(h.Group, last.Group)}
 			err = f.takePlaceOfDeleted(ctx, b, a, last.Database, since, how, receipt{Order: rand.Text(), Mark: reached})
 		}
 		if err != nil {

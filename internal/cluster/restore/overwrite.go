@@ -201,9 +201,7 @@ func (o order) failure(err error) error {
 // overwrite is steps 2 to 4, given the receipt that step 1 went by.
 func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next receipt) (Rewound, error) {
 	// If the store is away, this fails before any call has had to wait.
-	if present, err := b.saveForUndo(ctx, o); err != nil {
-		return Rewound{}, err
-	} else if err := o.checkStillSaved(ctx, b, present); err != nil {
+	if err := o.readBack(ctx, b); err != nil {
 		return Rewound{}, err
 	}
 	proposer, err := b.o.Host.Seize(ctx, o.Group)
@@ -228,7 +226,7 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next 
 		return waiting.Err() == nil
 	})
 	state, _ := backup.ParseAt(next.Bookmark)
-	how := door.Replacement{OtherLife: state.Bookmark.Group != o.Group, Live: true}
+	how := door.Replacement{Keys: b.carrying(state.Bookmark.Group, o.Group)}
 	if err = f.takePlaceOf(ctx, b, head, how, next); err == nil {
 		err = b.commitFile(ctx, proposer, f, o.Token)
 	}
@@ -264,8 +262,26 @@ func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ e
 		"see `flotilla backup status`", outcome.ErrRefused, o.Name)
 }
 
-// checkStillSaved looks for a state that the leader remembers having saved. It notices some losses only after an hour.
-func (o order) checkStillSaved(ctx context.Context, b *Backup, bookmark string) error {
+// readBack has the present saved, and makes sure that the archive gives it back.
+func (o order) readBack(ctx context.Context, b *Backup) error {
+	if _, err := b.saveForUndo(ctx, o); err != nil {
+		return err
+	}
+	s := b.saving.Load()
+	if s == nil {
+		return errOff
+	}
+	if err := s.Secure(ctx, o.Group); err != nil {
+		if status, _ := b.Host.Status(o.Group); !status.Leading {
+			return errElsewhere
+		}
+		return fmt.Errorf("%w: the present state of %q cannot be read back from the backup, so a restore could not be "+
+			"undone: %v", outcome.ErrRefused, o.Name, err)
+	}
+	bookmark, err := b.saveForUndo(ctx, o)
+	if err != nil {
+		return err
+	}
 	a, err := b.open(ctx)
 	if err != nil {
 		return err

@@ -13,7 +13,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/database/door"
+	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -107,6 +109,11 @@ func (b *Backup) readReceipt(db sqlite.Source) (r receipt, err error) {
 		return err
 	})
 	return r, err
+}
+
+// carrying is for a state of one group that takes the place of another, or of the same.
+func (b *Backup) carrying(state, present uint64) keys.Carrying {
+	return keys.Carrying{Merge: state != present, NoteUndone: b.View().Allows(format.Fifth)}
 }
 
 // takePlaceOf prepares the file to replace a database.

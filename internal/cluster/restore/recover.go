@@ -46,6 +46,8 @@ type Recovery struct {
 	Started time.Time `json:"started"`
 	// Alive is when the archive last heard from its cluster, if that has beaten.
 	Alive time.Time `json:"alive,omitzero"`
+	// Whole is the time before which every acknowledged write is known to be in the archive, if that says.
+	Whole time.Time `json:"whole,omitzero"`
 	Total int       `json:"total"`
 	Done  int       `json:"done"`
 	// Problems concern the whole. Databases is filled in at the end, in order of name.
@@ -78,11 +80,12 @@ type recovery struct {
 	// knowsRestrictions is false if it is not known which tokens were revoked, and which migrations withdrawn or held.
 	knowsRestrictions bool
 	sequels           []sequel
-	// outdated says that the cluster has left the archive, and noneMissed is [Request.KeepTokens].
-	outdated, noneMissed bool
-	// beat is from before the packs were listed, and lostAt is zero unless the operator has given it.
-	beat   backup.Beat
-	lostAt time.Time
+	// outdated says that the cluster has left the archive.
+	outdated bool
+	request  Request
+	record   *backup.Record
+	// lostAt is zero unless the operator has given a time. All writes before needed must be in the archive.
+	lostAt, needed time.Time
 
 	mu sync.Mutex
 	Recovery
@@ -147,10 +150,10 @@ func (b *Backup) Recover(ctx context.Context, q Request) (*Recovery, error) {
 	if err != nil {
 		return nil, refusal(err)
 	}
-	r := &recovery{Backup: b, from: &reader{a.Catalog(), a.Packs(nil)}, at: at, listed: time.Now(), Recovery: Recovery{
+	r := &recovery{Backup: b, from: &reader{a.Catalog(), a.Packs(nil)}, at: at, Recovery: Recovery{
 		State: Running, From: a.Location().String(), Started: time.Now().UTC(), Problems: []string{},
 	}}
-	r.lostAt, r.noneMissed = lostAt, q.KeepTokens
+	r.lostAt, r.request = lostAt, q
 	previous := b.recovery.Load()
 	switch last, _ := b.Recovery(ctx); {
 	case last == nil:
@@ -172,6 +175,9 @@ func (b *Backup) Recover(ctx context.Context, q Request) (*Recovery, error) {
 
 // prepare installs what must be in force before any database is: holds, withdrawals and revocations.
 func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
+	if err := r.readRecord(ctx); err != nil {
+		return nil, unreadable(err)
+	}
 	lists, err := r.from.Lists(ctx, r.at.Time)
 	if errors.Is(err, backup.ErrDamaged) {
 		r.note("a list is unreadable, so a database that was never saved may be missing unnoticed: %v", err)
@@ -182,22 +188,20 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 		return nil, fmt.Errorf("%w: nothing had been saved by then in %s, which was started at %s", outcome.ErrRefused,
 			r.From, r.from.Started.Format(time.RFC3339))
 	}
-	if err := r.Amend(ctx, r.recordMoment); err != nil {
-		return nil, err
-	}
-	if err := r.doubtUsage(ctx); err != nil {
-		return nil, err
-	}
 	latest := lists
 	if !r.at.Latest() {
 		if latest, err = r.from.Lists(ctx, time.Time{}); unlessDamaged(err) != nil {
 			return nil, unreadable(err)
 		}
 	}
-	if err := r.checkEnding(ctx, latest); err != nil {
+	if err := r.begin(ctx, latest); err != nil {
+		return nil, err
+	}
+	if err := r.checkEnding(ctx, lists, latest); err != nil {
 		return nil, unreadable(err)
 	}
 	err = r.installRevocations(ctx, latest)
+	r.checkSequels()
 	r.later = []json.RawMessage{rootParts(latest)[migrationsPart]}
 	for _, s := range r.sequels {
 		if s.own {
@@ -220,13 +224,35 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	return lists, err
 }
 
+// begin makes the first changes to the cluster. That must have the old one's version, whose formats its files may have.
+func (r *recovery) begin(ctx context.Context, latest []*backup.List) error {
+	var old savedCluster
+	if json.Unmarshal(rootParts(latest)[clusterPart], &old); r.record.Kept {
+		old.Version = max(old.Version, format.Fifth)
+	} else if r.record.Beat.Count > 0 || rootParts(latest)[feedPart] != nil {
+		old.Version = max(old.Version, format.Fourth)
+	}
+	if !r.View().Allows(old.Version) {
+		return fmt.Errorf("%w: the archive is of a cluster at version %d, and this one's is lower; run `flotilla cluster upgrade`",
+			outcome.ErrRefused, old.Version)
+	}
+	err := r.Amend(ctx, func(t *topology.Topology) error {
+		t.Backup.Keep = cmp.Or(t.Backup.Keep, old.Keep)
+		return r.recordMoment(t)
+	})
+	if err != nil {
+		return err
+	}
+	return r.doubtUsage(ctx)
+}
+
 // installFeed takes over the setting of the change feed for all databases, unless this cluster has been given one.
 func (r *recovery) installFeed(ctx context.Context) error {
 	var saved feed.Setting
 	switch part := r.parts[feedPart]; {
 	case part == nil:
 		return nil
-	case json.Unmarshal(part, &saved) != nil || !r.View().Allows(format.Fourth):
+	case json.Unmarshal(part, &saved) != nil:
 		r.note("the change feed's setting for all databases was not taken over; repeat `feed on --all`")
 		return nil
 	}
@@ -343,8 +369,10 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 		return result, holding.Gap
 	case holding.Gap != nil:
 		result.Problem = fmt.Sprintf("%s: %v", endsEarly, holding.Gap.Cause)
-	case r.endsBeforeBeat(holding.Lives[0]):
-		result.Problem = "the bucket has lost its last saved writes"
+	default:
+		if why := r.lacks(holding.Lives[0]); why != nil {
+			result.Problem = why.Error()
+		}
 	}
 	settings, err := r.latestSettings(ctx, holding.Lives)
 	if errors.Is(err, backup.ErrDamaged) {

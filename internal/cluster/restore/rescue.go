@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
@@ -24,11 +25,14 @@ import (
 type consultation struct {
 	*Backup
 	since time.Time
+
+	mu     sync.Mutex
+	record *backup.Record // nil until it has been read
 }
 
 // Consult implements [rescue.Archive].
 func (b *Backup) Consult() func(context.Context, string, uint64) (rescue.Saved, error) {
-	c := &consultation{Backup: b, since: time.Now()}
+	c := &consultation{Backup: b}
 	return func(ctx context.Context, name string, group uint64) (saved rescue.Saved, _ error) {
 		if to := b.View().Backup; to.Archive == "" || to.Conflict != "" { // then it has another history
 			return saved, nil
@@ -59,12 +63,33 @@ func savedRoot(ctx context.Context, a *reader) (saved rescue.Saved, _ error) {
 	}
 	var migrations struct{ Restrictions json.RawMessage }
 	err = errors.Join(json.Unmarshal(parts[revokedPart], &saved.Revoked), json.Unmarshal(parts[migrationsPart], &migrations))
+	if part := parts[feedPart]; part != nil {
+		err = errors.Join(err, json.Unmarshal(part, &saved.Feed))
+	}
 	saved.Restrictions = string(migrations.Restrictions)
 	return saved, err
 }
 
+// readRecord does so once, and says since when the view of the packs may date.
+func (c *consultation) readRecord(ctx context.Context, a *reader) (_ *backup.Record, since time.Time, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.record == nil {
+		record, err := a.Record(ctx)
+		if err != nil {
+			return nil, since, err
+		}
+		c.record, c.since = record, time.Now()
+	}
+	return c.record, c.since, nil
+}
+
 func (c *consultation) tenant(ctx context.Context, a *reader, name string, group uint64) (saved rescue.Saved, _ error) {
-	view, err := a.packs.View(ctx, c.since)
+	record, since, err := c.readRecord(ctx, a)
+	if err != nil {
+		return saved, err
+	}
+	view, err := a.packs.View(ctx, since)
 	if err != nil {
 		return saved, err
 	}
@@ -74,6 +99,9 @@ func (c *consultation) tenant(ctx context.Context, a *reader, name string, group
 	}
 	erased, err := a.Erased(ctx)
 	saved = savedOf(group, lives, erased)
+	if i := backup.IndexOf(lives, saved.At.Group); i >= 0 && record.Lost(lives[i].History, backup.At{}) != nil {
+		saved.At.Index = record.LastSaved(saved.At.Group) // so that the rescue says if it ends before that
+	}
 	saved.Deleted = saved.Deleted && c.View().Rescues > 0 // a directory that was never rebuilt has missed no deletion
 	return saved, err
 }

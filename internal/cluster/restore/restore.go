@@ -124,7 +124,7 @@ type Backup struct {
 	saving  atomic.Pointer[saving] // nil while backup is off
 	sums    sync.Map               // the last shardSum of each shard that the node has led, by group
 	reader  atomic.Pointer[reader]
-	// admitted is the set of archives that this process may change, by URL. See writer.go.
+	// admitted has the time since which this process may change each archive, by URL. See writer.go.
 	admitted sync.Map
 
 	downloads sync.Map // a set of *download
@@ -151,7 +151,6 @@ func New(o Options) *Backup {
 	callProbe.Handle(b.Peers, b.probe)
 	callAdmit.Handle(b.Peers, b.admitHere)
 	callAdmitted.Handle(b.Peers, b.admittedHere)
-	callLastSaved.Handle(b.Peers, peer{b}.lastSavedHere)
 	callReport.Handle(b.Peers, b.report)
 	callSaved.Handle(b.Peers, b.savedHere)
 	callForget.Handle(b.Peers, b.forgetHere)
@@ -257,7 +256,8 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 	s.Saver = saver.New(saver.Options{
 		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: from, Log: b.Log,
 		Spool: on, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk, Barred: !w.admitAtOnce(),
-		OldLeaders: func() bool { return !b.View().Allows(format.Fourth) },
+		OldLeaders:  func() bool { return !b.View().Allows(format.Fourth) },
+		AllowsFifth: func() bool { return b.View().Allows(format.Fifth) },
 	})
 	b.saving.Store(s)
 	defer b.saving.Store(nil)
@@ -269,7 +269,8 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 			s.DeclareConflict(why)
 		}
 	})
-	go b.recordConflict(ctx, archive, from.conflict)
+	writing.Go(func() { w.cover(ctx) })
+	go b.recordConflict(ctx, s, from.conflict)
 	go func() {
 		defer stop()
 		for to := b.View().Backup; to.Archive == archive; to = b.View().Backup {
@@ -286,10 +287,12 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 }
 
 // recordConflict stops the other nodes too, and for good. The signs of a conflict fade as the cluster goes on.
-func (b *Backup) recordConflict(ctx context.Context, archive string, found <-chan error) {
+func (b *Backup) recordConflict(ctx context.Context, s *saving, found <-chan error) {
+	archive := s.archive
 	select {
 	case <-ctx.Done():
 	case why := <-found:
+		go b.markContested(context.WithoutCancel(ctx), s, why)
 		for b.Amend(ctx, func(t *topology.Topology) error {
 			if t.Backup.Archive == archive && t.Backup.Conflict == "" {
 				t.Backup.Conflict = fmt.Sprintf("%s: %v", b.Self.Name, why)

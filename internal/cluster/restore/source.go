@@ -20,12 +20,19 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // The parts of the root's list.
-const migrationsPart, revokedPart, feedPart = "migrations", "revoked", "feed"
+const migrationsPart, revokedPart, feedPart, clusterPart = "migrations", "revoked", "feed", "cluster"
+
+// savedCluster is the clusterPart, which needs format.Fifth.
+type savedCluster struct {
+	Version format.Version `json:"version"`
+	Keep    time.Duration  `json:"keep"`
+}
 
 // formerSharerFor lets a node hear that what it has reserved of a replica that has left is saved.
 const formerSharerFor = time.Minute
@@ -228,6 +235,9 @@ func (s *source) rootList(ctx context.Context) (*backup.List, error) {
 	parts := map[string]json.RawMessage{migrationsPart: migrations, revokedPart: revoked}
 	if setting := s.View().Feed; setting.Edition != 0 { // which needs format.Fourth
 		parts[feedPart], _ = json.Marshal(setting) // it has nothing that can fail
+	}
+	if v := s.View(); v.Allows(format.Fifth) {
+		parts[clusterPart], _ = json.Marshal(savedCluster{v.ClusterVersion, v.Backup.Keep})
 	}
 	return &backup.List{Parts: parts, Rescues: s.View().Rescues}, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/saver"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
@@ -17,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 const (
@@ -50,8 +52,9 @@ type Status struct {
 	// Problems are why it is not ok, the worst first.
 	Problems []saver.Problem `json:"problems"`
 
-	reserved bool // see [saver.Report]
-	partial  bool // some member has not reported
+	reserved bool             // see [saver.Report]
+	partial  bool             // some member has not reported
+	coverage *backup.Coverage // nil unless the nodes have been asked
 }
 
 // An inquiry asks for a node's report, and tells it of the caller's topology.
@@ -151,7 +154,13 @@ func (b *Backup) unaware(reports map[string]report) (databases int) {
 }
 
 // Status has every node look at the archive, and wakes no tenant's database. The node must be a member.
-func (b *Backup) Status(ctx context.Context) Status { return b.status(ctx, inquiry{}) }
+func (b *Backup) Status(ctx context.Context) Status {
+	s := b.status(ctx, inquiry{})
+	if !s.Stalled {
+		b.saveCoverage(ctx, s, coverPatience)
+	}
+	return s
+}
 
 func (b *Backup) status(ctx context.Context, q inquiry) Status {
 	t := b.View().Topology
@@ -169,14 +178,17 @@ func (b *Backup) status(ctx context.Context, q inquiry) Status {
 		return s
 	}
 
-	reports := b.reports(ctx, t, q)
+	var unaccounted []directory.Entry
+	asked, reports := time.Now(), b.reports(ctx, t, q)
 	if !accounts(t, reports) {
-		var unaccounted []string
 		if reports, unaccounted = b.accountForEach(ctx, t, q); len(unaccounted) > 0 {
 			s.Behind += len(unaccounted)
 			s.Problems = append(s.Problems, saver.Problem{State: saver.Unknown, Message: fmt.Sprintf(
-				"no node answers for %d of the databases, such as %s", len(unaccounted), unaccounted[0])})
+				"no node answers for %d of the databases, such as %s", len(unaccounted), unaccounted[0].Name)})
 		}
+	}
+	if t.Allows(format.Fifth) {
+		s.coverage = coverageOf(t, asked, reports, unaccounted)
 	}
 	s.Unverified, s.partial = b.unaware(reports), len(reports) < len(t.Members())
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
@@ -245,29 +257,25 @@ func accounts(t *topology.Topology, reports map[string]report) bool {
 
 // accountForEach names the databases that nobody saves. Nodes answer at different moments, so one that
 // is handed over or deleted may seem to be among them, and they are looked at again.
-func (b *Backup) accountForEach(ctx context.Context, t *topology.Topology, q inquiry) (map[string]report, []string) {
+func (b *Backup) accountForEach(ctx context.Context, t *topology.Topology, q inquiry) (map[string]report, []directory.Entry) {
 	q.Groups = true
 	reading, cancel := context.WithTimeout(ctx, reportPatience)
 	defer cancel()
-	lists, unread := make([][]directory.Entry, len(t.Shards)), make([]string, len(t.Shards))
+	lists, unread := make([][]directory.Entry, len(t.Shards)), make([]directory.Entry, len(t.Shards))
 	work.Each(t.Shards, nodesAtOnce, func(i int, s topology.Shard) {
 		var err error
 		if lists[i], err = b.Directory().Locations(reading, s); err != nil {
-			unread[i] = "those of " + topology.ShardName(i)
+			unread[i] = directory.Entry{Name: "those of " + topology.ShardName(i), Group: s.Group}
 		}
 	})
-	unread = slices.DeleteFunc(unread, func(name string) bool { return name == "" })
+	unread = slices.DeleteFunc(unread, func(e directory.Entry) bool { return e.Name == "" })
 	reports := b.reports(ctx, t, q)
 	missing := dropLed(slices.Concat(append(lists, systems(t))...), reports)
 	if len(missing) > 0 && len(unread) == 0 && work.Sleep(ctx, settleTime) {
 		reports = b.reports(ctx, t, q)
 		missing = b.stillListed(ctx, dropLed(missing, reports))
 	}
-	names := make([]string, len(missing))
-	for i, e := range missing {
-		names[i] = e.Name
-	}
-	return reports, append(names, unread...)
+	return reports, append(missing, unread...)
 }
 
 func (b *Backup) stillListed(ctx context.Context, entries []directory.Entry) []directory.Entry {

@@ -67,7 +67,7 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 			return false, err
 		}
 		began := a.Started.UnixMicro()
-		rehearsal := slices.ContainsFunc(latest, func(l *backup.List) bool { return l.Time > began }) || r.beat.LastAlive(view) > began
+		rehearsal := slices.ContainsFunc(latest, func(l *backup.List) bool { return l.Time > began }) || r.record.Beat.LastAlive(view) > began
 		if s.own = s.own && !(s.parted && rehearsal); s.own && rootParts(s.lists) != nil {
 			last, missed = a, s.outdated
 		}
@@ -80,7 +80,7 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 
 // missesRevocations reports whether an archive has been left, unless the operator says that it has missed none.
 func (r *recovery) missesRevocations(ctx context.Context, a backup.Catalog, view *backup.PackView) (bool, error) {
-	if r.noneMissed {
+	if r.request.KeepTokens {
 		return false, nil
 	}
 	return a.Outdated(ctx, view)
@@ -96,7 +96,8 @@ func (r *recovery) installRevocations(ctx context.Context, latest []*backup.List
 		return unreadable(err)
 	}
 	var revoked auth.Revoked
-	if json.Unmarshal(rootParts(latest)[revokedPart], &revoked) != nil {
+	root := slices.IndexFunc(latest, func(l *backup.List) bool { return l.Parts != nil })
+	if root < 0 || json.Unmarshal(latest[root].Parts[revokedPart], &revoked) != nil || r.record.LostSuccessor(latest[root]) {
 		r.note("the last list of revoked tokens and withdrawn migrations is lost, so " + withoutRestrictions)
 	} else if missed {
 		r.note("the cluster has left this archive, and may have revoked, suspended, held or withdrawn since, so " +
@@ -126,6 +127,9 @@ var errMissed = errors.New("its tokens may have been revoked since, so it needs 
 // a deletion. The error is backup.ErrDamaged if they cannot be told, and errMissed comes with those that may be outdated.
 func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (multiraft.Settings, error) {
 	l, ended, err := followLives(lives[0], lives)
+	if err == nil && r.record.LostSettings(l) {
+		err = backup.ErrDamaged
+	}
 	outdated, foreign := r.outdated, false
 	for _, s := range r.sequels {
 		if err != nil {

@@ -57,7 +57,7 @@ var (
 )
 
 func (b *Backup) admitHere(_ context.Context, archive string) (rpc.None, error) {
-	b.admitted.Store(archive, true)
+	b.admitted.LoadOrStore(archive, time.Now())
 	return rpc.None{}, nil
 }
 
@@ -74,7 +74,7 @@ func (b *Backup) isAdmitted(archive string) bool {
 type writer struct {
 	*Backup
 	saving *saving
-	// placeFile has the place at which a process was last admitted.
+	// placeFile has the place at which a process was last admitted, or has watched and how far.
 	placeFile  string
 	admittedAt time.Time
 	// resumes says that it follows an earlier process, in place or after a watch.
@@ -99,7 +99,7 @@ func place(dataDir string) []byte {
 func (w *writer) admitAtOnce() bool {
 	last, _ := os.ReadFile(w.placeFile)
 	if w.resumes = len(last) > 0 && bytes.Equal(last, place(w.o.DataDir)); w.resumes {
-		w.admitted.Store(w.saving.archive, true)
+		w.admitted.LoadOrStore(w.saving.archive, time.Now())
 	}
 	return w.isAdmitted(w.saving.archive)
 }
@@ -110,7 +110,7 @@ func (w *writer) run(ctx context.Context) (conflict error) {
 	if err := w.awaitAdmission(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	w.admitted.Store(w.saving.archive, true)
+	w.admitted.LoadOrStore(w.saving.archive, time.Now())
 	w.saving.Admit()
 	w.admittedAt, w.resumes = time.Now(), w.resumes || time.Since(began) >= beatEvery
 	var beatAt time.Time
@@ -170,8 +170,7 @@ func (w *writer) watch(ctx context.Context) (conflict error) {
 	defer w.Upkeep.Note(job, nil)
 	for w.saving.Archive() == nil && work.Sleep(ctx, lookEvery/50) {
 	}
-	var last *backup.Beat
-	var still time.Duration
+	last, still := w.watchedSoFar()
 	strange := 0 // the changes that came from another root
 	for lookedAt := time.Now(); ctx.Err() == nil; work.Sleep(ctx, lookEvery) {
 		waited := time.Since(lookedAt)
@@ -195,6 +194,7 @@ func (w *writer) watch(ctx context.Context) (conflict error) {
 			}
 		}
 		last = &beat
+		w.noteWatched(beat, still)
 		switch own, err := w.ownBeat(ctx); {
 		case err != nil: // without its root, a cell cannot tell whether it is a copy
 		case beat.ForeignTo(own) || strange > 1 && beat.Root != own.Root:
@@ -204,6 +204,24 @@ func (w *writer) watch(ctx context.Context) (conflict error) {
 		}
 	}
 	return nil
+}
+
+// noteWatched lets a later process in the same place go on with the watch. It takes the place of the file for step 3.
+func (w *writer) noteWatched(beat backup.Beat, still time.Duration) {
+	if here := place(w.o.DataDir); here != nil && w.View().Allows(format.Fifth) {
+		os.WriteFile(w.placeFile, fmt.Appendln(here, beat.Time, int64(still)), 0o600) // or else that begins anew
+	}
+}
+
+// watchedSoFar returns the Time of the beat that noteWatched has left, or nil, and how long that had stood still.
+func (w *writer) watchedSoFar() (last *backup.Beat, still time.Duration) {
+	text, _ := os.ReadFile(w.placeFile)
+	rest, here := bytes.CutPrefix(text, place(w.o.DataDir))
+	last = new(backup.Beat)
+	if _, err := fmt.Sscanln(string(rest), &last.Time, &still); !here || err != nil {
+		return nil, 0
+	}
+	return last, still
 }
 
 func (w *writer) probeStore(ctx context.Context) error {
@@ -244,4 +262,18 @@ func (b *Backup) compareBeat(ctx context.Context, a *reader) error {
 		return errInConflict
 	}
 	return err
+}
+
+// markContested is for a node that has found a conflict. If it had been the writer, two clusters have been, and nothing in
+// the archive tells which of them is the copy. One that finds later states as soon as it is admitted is only stale.
+func (b *Backup) markContested(ctx context.Context, s *saving, why error) {
+	at, admitted := b.admitted.Load(s.archive)
+	replaced := admitted && (why == errForeignBeat || time.Since(at.(time.Time)) > beatEvery)
+	if !replaced || s.Archive() == nil || !b.View().Allows(format.Fifth) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Hour)
+	defer cancel()
+	for s.Archive().Catalog().MarkContested(ctx) != nil && work.Sleep(ctx, beatEvery) {
+	}
 }

@@ -15,20 +15,14 @@ const receiptTable = sqlite.ReservedPrefix + "_restored"
 
 // A Replacement is an earlier state that takes the place of a database.
 type Replacement struct {
-	// OtherLife says that the state is of another group, so that the database may lack some of its keys.
-	OtherLife bool
-	// Live says that the database has not been deleted, so that its feed goes on.
-	Live    bool
+	Keys    keys.Carrying
 	Receipt []byte
 }
 
 // Apply gives the state's file what the database must not forget. Both connections have System access.
 func (r Replacement) Apply(now, file *sqlite.Conn) error {
-	err := errors.Join(file.Query("BEGIN", nil, nil), keys.Carry(now, file, r.OtherLife), carrySequences(now, file))
-	if r.Live {
-		err = errors.Join(err, feed.Carry(now, file, time.Now()))
-	}
-	return errors.Join(err,
+	return errors.Join(file.Query("BEGIN", nil, nil),
+		keys.Carry(now, file, r.Keys), feed.Carry(now, file, time.Now()), carrySequences(now, file),
 		file.Query("CREATE TABLE IF NOT EXISTS "+receiptTable+" (receipt TEXT)", nil, nil),
 		file.Query("REPLACE INTO "+receiptTable+" (rowid, receipt) VALUES (1, ?)",
 			[]sqlite.Value{{Type: sqlite.Text, Bytes: r.Receipt}}, nil),

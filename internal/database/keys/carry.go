@@ -10,22 +10,33 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
+// A Carrying says what [Carry] does besides.
+type Carrying struct {
+	// Merge has the file keep its own keys too, which a database lacks that does not go on from it.
+	Merge bool
+	// NoteUndone has it tell the keys that it lacked from its own. It needs format.Fifth.
+	NoteUndone bool
+}
+
 // Carry gives a file that is about to replace a database the keys and commits that the database has
 // now, so that no repeat of a call is applied again. Those that the file lacks lose their results, which
-// would tell of writes that are undone. With merge the file keeps its own keys too, which a database lacks that
-// does not go on from it.
-func Carry(now, restored *sqlite.Conn, merge bool) error {
-	if !merge {
-		return carryTables(now, restored)
+// would tell of writes that are undone.
+func Carry(now, restored *sqlite.Conn, how Carrying) error {
+	var own []spent.Fingerprint
+	err := eachFingerprint(restored, func(f spent.Fingerprint) { own = append(own, f) })
+	if slices.SortFunc(own, spent.Fingerprint.Compare); err == nil && how.Merge { // its hours are by the file's own clock
+		err = privately(restored)("DROP TABLE IF EXISTS "+spent.Table, nil)
 	}
-	own, err := takeFingerprints(restored)
 	if err == nil {
 		err = carryTables(now, restored)
 	}
-	if err != nil {
-		return err
+	if err == nil && how.NoteUndone {
+		err = noteUndone(now, restored, own)
 	}
-	return spend(restored, own)
+	if err == nil && how.Merge {
+		err = spend(restored, own)
+	}
+	return err
 }
 
 func privately(conn *sqlite.Conn) spent.Query {
@@ -34,19 +45,17 @@ func privately(conn *sqlite.Conn) spent.Query {
 	}
 }
 
-// takeFingerprints returns those of all of a file's keys, and drops its table of spent ones, whose hours are by its own clock.
-func takeFingerprints(file *sqlite.Conn) ([]spent.Fingerprint, error) {
-	query, exists := privately(file), false
-	all, err := spent.Drain(query)
-	if err = cmp.Or(err, query(findKeys, func(*sqlite.Stmt) { exists = true })); err != nil || !exists {
-		return all, err
+// eachFingerprint visits those of all of a database's keys.
+func eachFingerprint(conn *sqlite.Conn, visit func(spent.Fingerprint)) error {
+	query, exists := privately(conn), false
+	if err := cmp.Or(spent.Each(query, visit), query(findKeys, func(*sqlite.Stmt) { exists = true })); err != nil || !exists {
+		return err
 	}
-	err = query("SELECT hash, "+recordHeader+" FROM "+TableName+" WHERE hash != 0", func(row *sqlite.Stmt) {
+	return query("SELECT hash, "+recordHeader+" FROM "+TableName+" WHERE hash != 0", func(row *sqlite.Stmt) {
 		if r, ok := parseRecord(row.Column(1).Bytes); ok {
-			all = append(all, spent.Of(uint64(row.Column(0).Int), r.check))
+			visit(spent.Of(uint64(row.Column(0).Int), r.check))
 		}
 	})
-	return all, err
 }
 
 // spend adds those of some fingerprints that a file lacks, as of its last key.

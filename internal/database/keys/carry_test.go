@@ -2,6 +2,7 @@ package keys
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestARestoredFileKnowsEveryKeyButOnlyItsOwnResults(t *testing.T) {
 	must(t, now.RecordCommit(Commit{1, row}, Call{}, nil))
 	_, _, err = now.retire(retired, 1<<60, 0)
 	must(t, err)
-	must(t, Carry(now.conn, restored.conn, false))
+	must(t, Carry(now.conn, restored.conn, Carrying{}))
 
 	restored = ForWriter(restored.options, restored.conn, restored.head, nil)
 	for i := range after + 1 {
@@ -80,7 +81,7 @@ func TestAFileOfAnotherLifeKeepsItsOwnKeysToo(t *testing.T) {
 			_, _, err = now.retire(retired, 1<<60, 0)
 			must(t, err)
 		}
-		must(t, Carry(now.conn, restored.conn, true))
+		must(t, Carry(now.conn, restored.conn, Carrying{Merge: true}))
 
 		restored = ForWriter(restored.options, restored.conn, restored.head, nil)
 		for i := range each + 1 {
@@ -90,5 +91,38 @@ func TestAFileOfAnotherLifeKeepsItsOwnKeysToo(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAKeyIsUndoneExactlyWhileItsWorkIsTakenBack(t *testing.T) {
+	t.Parallel()
+	commit := func(table *Table, keys ...string) *Table {
+		for i, key := range keys {
+			row, err := table.NextRow()
+			must(t, err)
+			table.Claim(uint64(i+1), key)
+			must(t, table.RecordCommit(Commit{uint64(i + 1), row}, Call{}, nil))
+		}
+		return table
+	}
+	restore := func(now, state *Table, undone ...string) *Table {
+		must(t, Carry(now.conn, state.conn, Carrying{NoteUndone: true}))
+		state = ForWriter(state.options, state.conn, state.head, nil)
+		for _, key := range []string{"rent", "retired", "payment"} {
+			spent, err := state.HasCommitted(key)
+			must(t, err)
+			if got, err := state.IsUndone(key); !spent || got != slices.Contains(undone, key) || err != nil {
+				t.Errorf("%s is spent: %v, and undone: %v (%v)", key, spent, got, err)
+			}
+		}
+		return state
+	}
+	now := commit(newTable(t), "rent", "retired", "payment")
+	_, _, err := now.retire(4, 1<<60, 0)
+	must(t, err)
+	back := restore(now, commit(newTable(t), "rent"), "retired", "payment")
+	restore(back, commit(newTable(t), "rent", "retired", "payment"))
+	if undone, err := commit(back, "payment").IsUndone("payment"); undone || err != nil {
+		t.Errorf("a key that is used again stays undone: %v", err)
 	}
 }

@@ -74,6 +74,9 @@ func (t *Table) RecordCommit(commit Commit, c Call, result []byte) error {
 	case t.last != commit.Row:
 		return &sqlite.Error{Code: "SQLITE_INTERNAL", Message: "the commit's row was taken"}
 	case t.HasClaim(commit.Transaction):
+		if err := t.redo(t.claim.key); err != nil {
+			return err
+		}
 		return t.Record(t.claim.key, Call{}, nil, nil, AfterChange)
 	}
 	return nil

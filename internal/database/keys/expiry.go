@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -50,7 +51,7 @@ func (t *Table) expire(now int64) error {
 		if !more { // let a few gather, so that pages are freed whole
 			t.expireAt = next + lifetime + lifetime/64
 		}
-		return err
+		return cmp.Or(err, t.forgetUndone(now))
 	}
 	if t.head.Size() < t.maxSize/2-int64(forUpkeep) { // it will not come near the limit
 		return retire()

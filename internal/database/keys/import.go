@@ -14,7 +14,7 @@ const MaxImported = 5_000_000
 // findUnsound finds a record whose result [EraseResults] could overlook.
 const findUnsound = "SELECT 1 FROM " + TableName + " WHERE typeof(record) = 'text' LIMIT 1"
 
-var definitions = map[string]string{TableName: Create, spent.Table: spent.Create}
+var definitions = map[string]string{TableName: Create, spent.Table: spent.Create, undoneTable: createUndone}
 
 // Definition returns the SQL that a table of this name must have, or "" if it is none of this package's. It folds only
 // ASCII, as SQLite does. Any other letter that EqualFold takes is longer.

@@ -19,7 +19,7 @@ const (
 )
 
 const (
-	findKeys   = "SELECT 1 FROM sqlite_schema WHERE name = '" + TableName + "'"
+	findKeys   = "SELECT name FROM sqlite_schema WHERE name = '" + TableName + "'"
 	findHash   = "SELECT 1 FROM " + TableName + " WHERE hash = ? LIMIT 1"
 	scanKeys   = "SELECT id, hash FROM " + TableName + " WHERE id BETWEEN ? AND ? ORDER BY id"
 	nextKey    = "SELECT id FROM " + TableName + " WHERE id > ? ORDER BY id LIMIT 1"

@@ -54,13 +54,14 @@ type Table struct {
 	spare   *sqlite.Conn // see query
 	onSpare bool         // until closeSpare, also outside a transaction
 
-	opened   bool // the next three are known, and spent can be used
-	exists   bool
-	last     int64            // the newest row
-	offset   int64            // the table's clock less Options.Now
-	index    map[uint64]int64 // the low half of a key's hash, to its row; nil until needed
-	expireAt int64            // no row is worth deleting before then
-	spent    spent.Set
+	opened    bool // the next four are known, and spent can be used
+	exists    bool
+	hasUndone bool
+	last      int64            // the newest row
+	offset    int64            // the table's clock less Options.Now
+	index     map[uint64]int64 // the low half of a key's hash, to its row; nil until needed
+	expireAt  int64            // no row is worth deleting before then
+	spent     spent.Set
 
 	claim claim
 
@@ -164,7 +165,9 @@ func (t *Table) open() error {
 		return nil
 	}
 	t.spent = spent.New(t.query)
-	err := t.query(findKeys, func(*sqlite.Stmt) { t.exists = true })
+	err := t.query(findKeys+" OR name = '"+undoneTable+"'", func(row *sqlite.Stmt) {
+		t.exists, t.hasUndone = t.exists || row.Text(0) == TableName, t.hasUndone || row.Text(0) == undoneTable
+	})
 	if err == nil && t.exists {
 		// The clock goes on from the last row. The time since counts only if this process timed it.
 		err = t.query(lastKey, func(row *sqlite.Stmt) {

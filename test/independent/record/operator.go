@@ -117,7 +117,7 @@ func recoverAll() {
 		sh("rm -rf %s", n.data)
 	}
 	found()
-	if !awaitHealthy("D150") || !insist("D150", members(), "backup", "recover", "--from", bucketAt(s3Proxy)) {
+	if !awaitHealthy("D150") || !insist("D150", members(), "backup", "recover", "--lost-at", "unknown", "--from", bucketAt(s3Proxy)) {
 		return
 	}
 	each(func(l *Ledger) {

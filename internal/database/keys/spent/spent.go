@@ -80,6 +80,9 @@ func Of(hash, more uint64) (f Fingerprint) {
 	return f
 }
 
+// Compare orders fingerprints.
+func (f Fingerprint) Compare(other Fingerprint) int { return bytes.Compare(f[:], other[:]) }
+
 // nodeAt returns the node at a depth on the path of a fingerprint or entry.
 func nodeAt(depth int, f []byte) int64 {
 	return int64(rootID<<(depth*fanBits) | binary.BigEndian.Uint64(f)>>(64-depth*fanBits))
@@ -237,21 +240,17 @@ func (s *Set) Add(fingerprints []Fingerprint, now time.Duration) error {
 	return s.write(s.root)
 }
 
-// Drain returns all of a database's fingerprints, and drops their table.
-func Drain(query Query) (all []Fingerprint, _ error) {
+// Each visits all of a database's fingerprints.
+func Each(query Query, visit func(Fingerprint)) error {
 	exists := false
 	if err := query(find, func(*sqlite.Stmt) { exists = true }); err != nil || !exists {
-		return nil, err
+		return err
 	}
-	err := query("SELECT entries FROM "+Table, func(row *sqlite.Stmt) {
+	return query("SELECT entries FROM "+Table, func(row *sqlite.Stmt) {
 		for entries := row.Column(0).Bytes; len(entries) >= entrySize; entries = entries[entrySize:] {
-			all = append(all, Fingerprint(entries))
+			visit(Fingerprint(entries))
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
-	return all, query("DROP TABLE "+Table, nil)
 }
 
 // tooOld is given the difference of two hours. One more than Lifetime's may be only just over that.

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestATimeIsGivenOnlyAsFarAsItsNameIsCovered(t *testing.T) {
+	a, ctx := newCatalog(t), t.Context()
+	a.Started = time.Unix(1, 0)
+	putLife(t, a, Database{"acme", 1}, 10, 20)
+	given := func(hash uint64, seconds int64) bool {
+		_, err := a.Packs(nil).Find(ctx, "acme", hash, At{Time: time.Unix(seconds, 0)})
+		if err != nil && !errors.Is(err, ErrNotRestorable) {
+			t.Fatal(err)
+		}
+		return err == nil
+	}
+	if !given(7, 20) || given(7, 21) {
+		t.Error("without a coverage, more or less is given than the history reaches")
+	}
+	must(t, a.PutCoverage(ctx, Coverage{Time: 30 * second}))
+	must(t, a.PutCoverage(ctx, Coverage{Time: 50 * second, Late: []Span{{From: 7, To: 8}}}))
+	if !given(7, 30) || given(7, 31) {
+		t.Error("a late name does not keep the time that it had")
+	}
+	if !given(8, 50) || given(8, 51) {
+		t.Error("another name does not go by the whole")
+	}
+}
+
+func TestListsMustCoverAllNames(t *testing.T) {
+	const half = Hashes / 2
+	for want, lists := range map[float64][]*List{
+		1:    {{}},
+		0.5:  {{}, {From: half, To: Hashes}},
+		0.25: {{From: half, To: Hashes}, {To: half / 2}, {To: half / 4}},
+		0:    {{From: half, To: Hashes}, {To: Hashes}, {To: half}},
+	} {
+		if got := Unlisted(lists); got != want {
+			t.Errorf("%v of the names are unlisted, want %v", got, want)
+		}
+	}
+}

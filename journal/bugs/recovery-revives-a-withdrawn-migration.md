@@ -1,0 +1,15 @@
+# A recovery revived a withdrawn migration, which deleted rows
+
+Status: fixed
+
+**Found by.** The testers of the archive and of the operator's tools. One case was a known issue.
+
+**How it showed.** After `backup recover --at` a time before the migration, its file was taken again. After a withdrawal while backup was off, a recovery installed it and exited 0.
+
+**Cause.** Later catalogs only changed the stage of migrations that the earlier one had. And only revocations marked an archive that the cluster had left.
+
+**Fix.** A recovery first retires every name that any catalog has withdrawn, and makes every hold that any has. Holds and withdrawals mark former archives as revocations do. Where the last restrictions are not known, it installs no migration at all.
+
+**Test.** `restriction_test.go` in `test/backup`.
+
+**Cost.** A hold of the recovered time returns even if it was released later: the data is then as it was when the hold was needed. After a recovery from an outdated archive, `flotilla migrate` must be run again.

@@ -1,0 +1,31 @@
+# The archive says how far it is whole
+
+**The problem.** A listing cannot tell an idle database from one whose last writes were never saved, or were lost since. Each earlier round added a trace for one kind of loss: markers, witnesses, 16 indexes in the beat. Testers then found six more ways to exit 0 without an acknowledged write.
+
+**Two questions, two objects.** Only the cluster as a whole knows *up to when* everything is saved: that is its status. Only a leader knows *where* each history ends.
+
+| Option | Why not |
+|---|---|
+| Every database's last index in the beat | 180 KB every 20 s for 6,000 firms and 1.8 MB for 60,000, also when idle, and a node that watches reads it every second |
+| A checksum of the indexes for each range | The archive is always ahead of the record, so sums cannot be compared |
+| A record of each regrouping | It shows the loss of a regrouped log, and of no base, mend, document or list |
+| Each node says up to when its own databases are saved | Nobody speaks for a database without a leader, and idle nodes would each upload every 20 s |
+| **A coverage from the status, and each node's heads** | Chosen |
+
+The figures are computed, and only the chosen option was built. `internal/backup/coverage.go` has the rule.
+
+- *The coverage* has one time, and the ranges of hashes that are later than 15 s, each with its own. A database without a leader keeps the time that it had. Beyond 4,096 ranges all take the earliest.
+- *A status saves it too.* Otherwise a time was refused for up to 20 s after `backup status` had vouched for it, and for good if the cluster was then lost. `backup stop` asks for the status, and so leaves an exact last record.
+- *The heads* go up only when they have changed. The coverage names the nodes that have some, so their own loss shows.
+
+**The time of the loss** is still the operator's to give. Without it a recovery could be refused, or take the present for that time, or do its work and exit 3. The first blocks someone in a disaster over a flag. The second passes a bucket that was rolled back by under a minute just before a quick recovery. The third was chosen, and a repeat with the flag costs little.
+
+**What it costs.** An idle cluster makes 360 more requests an hour, on top of [about 1,600](bucket-requests.md). A busy node makes 360 more. Every 20 s each node walks its databases once more, as it does for each pack. These are computed from the periods.
+
+**Wrong guesses.**
+
+- That the last pack's stamp could be compared with the coverage's time. With one clock ten minutes fast and another slow, `TestWholeLivesUnderWrongClocks` called a sound archive short. The two are now compared by the store's times, which also cap what a fast clock claims.
+- That writing the coverage was harmless. It began an archive anew that had just been deleted, so that `--from` found two. The key is now read first.
+- That any later archive of the same cluster makes a recovery short. One that was begun in conflict may be a clone's.
+
+**What it leaves.** The loss of objects from the last 10 s, with all their markers, passes like the last seconds themselves. So does that of a deletion's end, its marker and its mark together.
