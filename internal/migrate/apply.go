@@ -195,7 +195,7 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 	for i, next := range h {
 		if err == nil && ledger[next.name] == "" {
 			var c *catalog
-			if c, err = m.permit(ctx, db.Name, next, m.shared.get); err == nil {
+			if c, err = m.permit(ctx, db.Name, next, m.shared.recentOrNext); err == nil {
 				err = c.checkDue(next.script, ledger)
 			}
 			startsDoubt := false
@@ -212,8 +212,8 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 			err = m.apply(ctx, db, next.script, ledger, func() error {
 				reading, cancel := context.WithTimeout(ctx, lockedPatience)
 				defer cancel()
-				// A shared read may not be due yet.
-				c, err := m.permit(reading, db.Name, next, m.store.read)
+				// No clock can show that an earlier reading still holds: this machine may have been suspended.
+				c, err := m.permit(reading, db.Name, next, m.underLock.get)
 				if err == nil && (next.stage != released || c.tried[next.id] > 0) {
 					err = m.noteTrial(ctx, db.Name, next, rand.Text())
 				}
@@ -232,12 +232,12 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 }
 
 // permit returns errStopped unless a database is still to get a migration. It calls read if it
-// needs the root and has no recent reading, and returns the one that it went by.
+// needs the root, and returns the reading that it went by.
 func (m *Migrator) permit(ctx context.Context, database string, r record,
 	read func(context.Context) (*catalog, error)) (c *catalog, err error) {
 	if r.copied {
 		c, err = m.store.copyFor(ctx, database)
-	} else if c = m.shared.recent(); c == nil {
+	} else {
 		c, err = read(ctx)
 	}
 	if err != nil {

@@ -41,7 +41,7 @@ var createCatalog = []hrana.Statement{
 }
 
 const (
-	// staleLimit is how old a reading of the catalog may be when a database is given a migration.
+	// staleLimit is how old a reading of the catalog may be when a new database's file is given a migration.
 	staleLimit = 250 * time.Millisecond
 	// maxHolds bounds a list that every reading carries.
 	maxHolds = 1000

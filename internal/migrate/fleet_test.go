@@ -423,3 +423,17 @@ func TestAReleaseHasARestoredDatabaseLookedAtAgain(t *testing.T) {
 		t.Error("it lacks the migration")
 	}
 }
+
+func TestAReadingThatSeemsRecentRunsNoWithdrawnMigration(t *testing.T) {
+	f, ctx := startFleet(t), t.Context()
+	must(0, f.submit("1", table))
+	f.work()
+	f.create("acme", noTable)
+	before := must(f.shared.get(ctx))
+	must(0, f.Withdraw(ctx, "1"))
+	f.shared.latest.Store(&reading{began: time.Now().Add(time.Hour), catalog: before}) // the clock has stood still
+	_, err := f.visit(ctx, must(f.Entry(ctx, "acme")), before.history)
+	if had := must(f.Applied(ctx, "acme")); len(had) > 0 || err == nil {
+		t.Errorf("it has had %q: %v", had, err)
+	}
+}

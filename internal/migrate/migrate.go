@@ -97,6 +97,8 @@ type Migrator struct {
 	log     *slog.Logger
 	store   catalogStore
 	shared  sharedRead
+	// underLock is for visits that hold a database's write lock, and so leaves no gap.
+	underLock sharedRead
 	// catchUps bounds the new databases being migrated; more wait.
 	catchUps *semaphore.Weighted
 	bookmark func(context.Context, directory.Entry) (string, error) // may be nil
@@ -108,6 +110,7 @@ func New(c Cluster, log *slog.Logger) *Migrator {
 	m := &Migrator{cluster: c, log: log, store: catalogStore{cluster: c}, catchUps: semaphore.NewWeighted(2 * visitsAtOnce)}
 	m.load = fullLoad
 	m.shared.read = m.store.read
+	m.underLock.read, m.underLock.gap = m.store.read, func(time.Duration) time.Duration { return 0 }
 	m.shared.gap = func(took time.Duration) time.Duration { return gap(c.Size(), took) }
 	return m
 }

@@ -61,6 +61,13 @@ func (s *sharedRead) recent() *catalog {
 	return nil
 }
 
+func (s *sharedRead) recentOrNext(ctx context.Context) (*catalog, error) {
+	if c := s.recent(); c != nil {
+		return c, nil
+	}
+	return s.get(ctx)
+}
+
 // join returns the next reading to begin.
 func (s *sharedRead) join() *reading {
 	s.mu.Lock()
