@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -70,6 +72,35 @@ func serve(t *testing.T, timeout time.Duration, node http.HandlerFunc) *Client {
 	return c
 }
 
+// serveInBubble is serve on synctest's clock, so that no stall of the machine uses up a short timeout.
+func serveInBubble(t *testing.T, timeout time.Duration, node http.HandlerFunc) *Client {
+	c, err := New("http://127.0.0.1:1", Options{Timeout: timeout})
+	if err != nil {
+		t.Fatal(err)
+	}
+	conns := c.node.http.Transport.(*http.Transport)
+	conns.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go http.Serve(&oneConn{conn: far}, node)
+		t.Cleanup(func() { near.Close() })
+		return near, nil
+	}
+	return c
+}
+
+// A oneConn is a listener that ends after one connection.
+type oneConn struct{ conn net.Conn }
+
+func (l *oneConn) Close() error   { return nil }
+func (l *oneConn) Addr() net.Addr { return new(net.TCPAddr) }
+
+func (l *oneConn) Accept() (conn net.Conn, err error) {
+	if conn, l.conn = l.conn, nil; conn == nil {
+		err = net.ErrClosed
+	}
+	return conn, err
+}
+
 func answer(w http.ResponseWriter, status int, code string) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
@@ -109,11 +140,13 @@ func TestAChangeThatMayHaveBeenMadeSaysSo(t *testing.T) {
 			}
 		},
 	} {
-		err := serve(t, timeout, node).Migrate(t.Context(), migrate.Submission{})
-		if !Uncertain(err) || !Unavailable(err) ||
-			strings.Count(err.Error(), "OUTCOME_UNKNOWN") != 1 {
-			t.Errorf("%s: %v", name, err)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			err := serveInBubble(t, timeout, node).Migrate(t.Context(), migrate.Submission{})
+			if !Uncertain(err) || !Unavailable(err) ||
+				strings.Count(err.Error(), "OUTCOME_UNKNOWN") != 1 {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
 	}
 
 	ctx, interrupt := context.WithCancel(t.Context())
@@ -132,18 +165,20 @@ func TestAChangeThatMayHaveBeenMadeSaysSo(t *testing.T) {
 }
 
 func TestLengthyWorkLastsAsLongAsItsNode(t *testing.T) {
-	var probes atomic.Int32
-	c := serve(t, 300*time.Millisecond, func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/healthz" && probes.Add(1) == 1 {
-			answer(w, http.StatusOK, "")
-		} else {
-			<-r.Context().Done()
+	synctest.Test(t, func(t *testing.T) {
+		var probes atomic.Int32
+		c := serveInBubble(t, 300*time.Millisecond, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/healthz" && probes.Add(1) == 1 {
+				answer(w, http.StatusOK, "")
+			} else {
+				<-r.Context().Done()
+			}
+		})
+		_, err := c.Verify(t.Context(), "a")
+		if !errors.Is(err, ErrTimeout) || Uncertain(err) || probes.Load() == 0 {
+			t.Errorf("after %d probes: %v", probes.Load(), err)
 		}
 	})
-	_, err := c.Verify(t.Context(), "a")
-	if !errors.Is(err, ErrTimeout) || Uncertain(err) || probes.Load() == 0 {
-		t.Errorf("after %d probes: %v", probes.Load(), err)
-	}
 }
 
 func TestSQLThatWouldArriveAlteredIsNotSent(t *testing.T) {

@@ -81,9 +81,11 @@ func TestNoAcceptedSchemaKeepsADatabaseFromOpening(t *testing.T) {
 }
 
 func TestAStatementThatHasCommittedCanStillBeStopped(t *testing.T) {
-	h := withTable(t, Options{MaxCallTime: 300 * time.Millisecond})
+	h := withTable(t, Options{})
+	h.limitCalls(300 * time.Millisecond)
 	h.expect("SQLITE_INTERRUPT SQLITE_INTERRUPT", "INSERT INTO t VALUES (2)",
 		"SELECT (SELECT count(*) FROM pragma_optimize(0x10002)), ("+endless+")")
+	h.limitCalls(time.Hour)
 	h.expect("1", all)
 }
 

@@ -156,7 +156,11 @@ func TestALargeSortSpillsToATemporaryFile(t *testing.T) {
 func TestTheTimeLimit(t *testing.T) {
 	h := newFake(t, Options{MaxCallTime: 300 * time.Millisecond})
 	h.expect("SQLITE_INTERRUPT", endless)
+	h.limitCalls(time.Hour)
 	a := h.client()
-	a.expect("ok ok SQLITE_INTERRUPT SQLITE_ABORT", "BEGIN", "CREATE TABLE t(a)", endless, "COMMIT")
+	a.expect("ok ok", "BEGIN", "CREATE TABLE t(a)")
+	h.limitCalls(300 * time.Millisecond)
+	a.expect("SQLITE_INTERRUPT SQLITE_ABORT", endless, "COMMIT")
+	h.limitCalls(time.Hour)
 	a.expect("ok SQLITE_ERROR", "ROLLBACK", all)
 }

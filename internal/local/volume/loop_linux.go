@@ -41,7 +41,9 @@ func attach(path string, dirty int64) (*loop, error) {
 		return nil, fmt.Errorf("this machine does not let loop devices be made: %w", err)
 	}
 	if err := l.configure(path, dirty); err != nil {
-		l.release()
+		if l.release(); errors.Is(err, unix.EBUSY) { // it was the only free one, and a `mount -o loop` was quicker
+			return attach(path, dirty)
+		}
 		return nil, errors.Join(fmt.Errorf("setting up /dev/%s: %w", l.name(), err), l.remove())
 	}
 	return l, nil

@@ -19,9 +19,8 @@ func TestTheRecordHoldsUnderOverloadOnNodesOfOneCPU(t *testing.T) {
 func TestTheRecordHoldsWithTheRaceDetector(t *testing.T) {
 	harness.NeedRoot(t)
 	binary := filepath.Join(t.TempDir(), "flotilla")
-	build := exec.Command("make", "-C", "../../..", "build", "BINARY="+binary)
-	build.Env = append(os.Environ(), "GOFLAGS=-race -buildvcs=false")
-	succeed(t, build)
+	// Without -trimpath, so that it shares its packages with the other tests under the detector.
+	succeed(t, exec.Command("go", "build", "-race", "-o", binary, "../../../cmd/flotilla"))
 	recordAndJudge(t, binary, "-profile=overload", "-pin=false", "-clients=12", "-pause=30", "-longest=60000")
 }
 
