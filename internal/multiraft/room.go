@@ -212,7 +212,7 @@ func (g *group) acceptGrowth(m *pb.Message) bool {
 		return true
 	}
 	g.n.loop.Fail("keeping up with a database", space.Lack(g.config.Name, growth, g.n.space.Room(use)))
-	g.send(m.GetFrom(), wire.NoRoom{Last: g.log.Last(), MaySkip: g.file.Dispensable(m.GetCommit() > g.log.Last())})
+	g.send(m.GetFrom(), wire.NoRoom{Last: g.log.Last(), MaySkip: g.file.RefuseEntries(m.GetCommit() > g.log.Last())})
 	return false
 }
 

@@ -493,7 +493,7 @@ func (rc *Receiver) frees(r *recovery) int64 {
 // endForRoom ends a recovery that the disk cannot take. A leader that waits for it must not count on it.
 func (rc *Receiver) endForRoom(r *recovery) {
 	if f := rc.replicas.Follower(r.group); f != nil && r.priority == wire.PriorityEndangered {
-		news := wire.NoRoom{Last: f.Log().Last(), MaySkip: f.File().Dispensable(true)}
+		news := wire.NoRoom{Last: f.Log().Last(), MaySkip: f.File().RefuseEntries(true)}
 		r.leaderAt.Send(wire.Item{Group: r.group, From: r.replica, To: r.leader, Body: news})
 	}
 	rc.end(r)

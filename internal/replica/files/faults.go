@@ -198,6 +198,23 @@ func (f *File) Dispensable(lacksCommitted bool) bool {
 	return f.job == noJob && f.state == sound && !f.unpublished && (checkpointed || lacksCommitted && f.OutOfSpace())
 }
 
+// skipUncheckpointedAfter is longer than a leader waits before it has a follower skip. So one that would keep a
+// file with all its entries goes first.
+const skipUncheckpointedAfter = 15 * time.Second
+
+// refusals are those of entries for lack of room that have come without a pause.
+type refusals struct{ since, last time.Duration }
+
+// RefuseEntries notes that the replica has no room for what its group needs it to take, and reports whether it may skip that.
+func (f *File) RefuseEntries(lacksCommitted bool) (maySkip bool) {
+	r, now := &f.refusals, f.s.loop.Now()
+	if r.last == 0 || now-r.last > skipUncheckpointedAfter/2 {
+		r.since = now
+	}
+	r.last = now
+	return f.Dispensable(lacksCommitted && now-r.since >= skipUncheckpointedAfter)
+}
+
 // Lacks reports whether the replica's log is without a committed entry.
 func (f *File) Lacks(index, term uint64) bool {
 	have, _ := f.log.Term(index)

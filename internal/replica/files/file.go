@@ -193,6 +193,7 @@ type generation struct {
 	retryAt  time.Duration
 	// outOfSpaceAt is when its jobs began to find the disk full, or zero.
 	outOfSpaceAt time.Duration
+	refusals     refusals
 	// foldAt is when a fold that a snapshot was in the way of may be tried again.
 	foldAt time.Duration
 	// unreadableAt is where the search for rot could not read it, until a probe can.
