@@ -4,6 +4,7 @@ import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
 import { Cursor } from "./cursor.js";
 import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
 import { fitsHeader, headersFor, type Answer, type Exchange, type Headers } from "./http.js";
+import { takesLock } from "./line.js";
 import { decode, encode, failed, kinds, type Reply, type Request } from "./request.js";
 
 export interface Database {
@@ -35,7 +36,16 @@ export async function call(database: Database, request: Request, since = perform
     const message = `getting the token of ${database.name}: ${describe(cause)}`;
     return failed({ code: "UNAUTHORIZED", message, outcome: "not_applied", retryable: false, key: request.key, cause });
   }
-  return new Promise((resolve) => new Call(database, request, token, since, resolve).start());
+  const place = takesLock(request) ? database.cluster.lines.enter(database.name) : undefined;
+  try {
+    if (place !== undefined) await inTime(place.turn, database, since);
+  } catch (cause) {
+    place?.leave();
+    const message = `waiting for the write lock: ${describe(cause)}`;
+    return failed({ code: "NOT_APPLIED", message, outcome: "not_applied", retryable: true, key: request.key });
+  }
+  const reply = new Promise<Reply>((resolve) => new Call(database, request, token, since, resolve).start());
+  return place === undefined ? reply : reply.finally(place.leave);
 }
 
 /** Rejects once a call's time is up, unless what it waits for has come. */

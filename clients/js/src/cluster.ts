@@ -4,6 +4,7 @@
 // to such an address only once it is known to be in that cluster.
 import type { Config } from "./config.js";
 import { fetchSender, headersFor, nodeSender, type Send } from "./http.js";
+import { Lines } from "./line.js";
 
 // A node that has answered nobody for MAX_SILENCE is probed, and left if that takes over PROBE_TIMEOUT.
 // Together they are about the time in which its databases get other leaders.
@@ -48,6 +49,7 @@ export class Cluster {
   readonly given: Node[];
   /** Each database's, as its last answer named it. */
   readonly leaders = new Map<string, Node>();
+  readonly lines = new Lines();
   /** A node has answered at some time. Until then, failure means a bad address. */
   reached = false;
   #all: Node[];

@@ -245,3 +245,22 @@ test("the change feed is followed from a cursor", async () => {
   assert.equal((await admin.changes(on.cursor).next()).value.changes.length, 4);
   await assert.rejects(admin.changes("nonsense").next(), { code: "BAD_REQUEST" });
 });
+
+test("only a few BEGINs wait at a node, and all get their turn", async () => {
+  let [begins, most] = [0, 0];
+  /** @param {Request} request */
+  const send = async (request) => {
+    const isBegin = (await request.clone().text()).includes("BEGIN IMMEDIATE");
+    most = Math.max(most, (begins += Number(isBegin)));
+    return fetch(request).finally(() => (begins -= Number(isBegin)));
+  };
+  const { db } = await open({ fetch: send });
+  const post = () => retry(async () => {
+    const tx = await db.transaction("write");
+    await tx.execute(insert);
+    await tx.commit();
+  });
+  await Promise.all(Array.from({ length: 40 }, post));
+  assert.equal((await db.execute("SELECT count(*) FROM t")).rows[0][0], 40);
+  assert.ok(most > 0 && most <= 4, `${most} at once`);
+});
