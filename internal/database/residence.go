@@ -36,18 +36,18 @@ type residence struct {
 // full reports whether so many databases have calls under way that no other may be opened.
 func (r *residence) full(tenants int) bool { return int64(tenants)*minFootprint > 2*r.limit }
 
-// mayOpen gives half of the limit to the databases that are being opened.
+// mayOpen gives a quarter of the limit to the databases that are being opened.
 func (r *residence) mayOpen(underWay int) bool {
-	return underWay < leastOpenings || int64(underWay)*r.typical < r.limit/2
+	return underWay < leastOpenings || int64(underWay)*r.typical < r.limit/4
 }
 
 func (r *residence) noteOpened(footprint int64) { r.typical += (footprint - r.typical) / 4 }
 
 // overflows reports whether a database must be closed although it may have calls waiting. One within its even share of
-// the limit never is, so all together keep at most two and a half times that.
+// the limit never is, so all together keep at most two and a quarter times that.
 func (r *residence) overflows(t *tenant, footprint int64, tenants int) bool {
 	isLarge := footprint*int64(tenants) > r.limit
-	return isLarge && tenants > 1 && (r.used-t.footprint+footprint > r.limit*3/2 || r.node.Exhausted())
+	return isLarge && tenants > 1 && (r.used-t.footprint+footprint > r.limit*5/4 || r.node.Exhausted())
 }
 
 // book sets a tenant's footprint. Zero has it closed by its next turn, unless it is in use again by then.
@@ -66,6 +66,9 @@ func (t *tenant) measure() int64 {
 // fit closes the connection as a turn ends, if the node cannot keep it. It needs Manager.mu, and may release it meanwhile.
 func (t *tenant) fit() {
 	m := t.m
+	if t.conn == nil && t.leadership != nil && t.slot.Opening() { // it has only refused its calls
+		m.scheduler.Shut(&t.slot)
+	}
 	if t.conn == nil || t.txn != nil { // what a transaction takes has its own limit
 		return
 	}

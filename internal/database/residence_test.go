@@ -30,7 +30,7 @@ func TestDatabasesWhoseCallsAreUnansweredStayWithinTheirMemory(t *testing.T) {
 		used = h.m.residence.used
 		return h.m.scheduler.Stats().Active+h.m.scheduler.Stats().Detached == 0
 	})
-	if used > limit*5/2 {
+	if used > limit*9/4 {
 		t.Errorf("they keep %d KiB, and their limit is %d", used>>10, limit>>10)
 	}
 	h.set(func() { h.paused = false })

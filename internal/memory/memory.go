@@ -184,6 +184,11 @@ func (a *Account) Measured(live int64) {
 	a.rest.Store(max(live-a.lent.Load()-a.pending.Load(), 0))
 }
 
+// MeasuredInPart is Measured between two collections, when only what is outside Go's heap is known. It lowers nothing.
+func (a *Account) MeasuredInPart(live int64) {
+	a.rest.Store(max(live-a.lent.Load()-a.pending.Load(), a.rest.Load()))
+}
+
 // Exhausted reports whether even what needs no loan should be refused, if it can be.
 func (a *Account) Exhausted() bool {
 	if a == nil || a.lent.Load()+a.pending.Load()+a.rest.Load() <= hardParts*a.part {

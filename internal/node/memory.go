@@ -113,7 +113,7 @@ func governMemory(ctx context.Context) {
 		go heap.collectGently(ctx)
 	}
 	var allocated, cycles uint64
-	var ceiling int64
+	var ceiling, measuredSQLite int64
 	arena := machine.Account.Arena()
 	if machine.ManyCPUs() {
 		arena.MapAhead(slabsAheadPerCPU * int(machine.CPUs()))
@@ -127,8 +127,11 @@ func governMemory(ctx context.Context) {
 		inSQLite, inArena := sqlite.MemoryInUse(), max(arena.InUse()-machine.Account.Kept(), 0)
 		// What is live is known only of the last collection, and the other entries move on.
 		if cycle := samples[3].Value.Uint64(); cycle != cycles {
-			cycles, measured = cycle, 0
+			cycles, measured, measuredSQLite = cycle, 0, inSQLite
 			machine.Account.Measured(live + stacks + inSQLite + inArena)
+		} else if inSQLite > measuredSQLite+leastRoom { // which brings no collection nearer
+			measuredSQLite = inSQLite
+			machine.Account.MeasuredInPart(live + stacks + inSQLite + inArena)
 		}
 		next := ceilingFor(live+stacks, runtimeOverhead(), inArena+inSQLite)
 		if machine.Account.SetHeap(next, inArena+inSQLite); next != ceiling && limits {
