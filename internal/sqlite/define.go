@@ -68,6 +68,9 @@ func (s *Stmt) dropTable() error {
 			return err
 		}
 		defer restore()
+		if err := c.refill.awaitSuccessor(c, s.dropped); err != nil {
+			return err
+		}
 	}
 	c.refill.giveUp(s.dropped)
 	if c.ownChanges() == 0 { // deleting no rows would leave no sign

@@ -59,3 +59,11 @@ func TestAnOrdinaryTableWithTheNameOfAnIndexIsContentLikeAnyOther(t *testing.T) 
 		"CREATE VIRTUAL TABLE other USING fts5(a)", "CREATE VIRTUAL TABLE f USING fts5(block, content=sensor_data, content_rowid=id)")
 	expect(t, c, "INSERT INTO f(f) VALUES ('rebuild'); SELECT block FROM f('seven')", "'seven'")
 }
+
+func TestAnAlterationIndexesNoRawIndex(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(a TEXT)", "INSERT INTO t VALUES ('01')", "CREATE VIRTUAL TABLE notes USING fts5(a)",
+		"CREATE VIRTUAL TABLE peek USING fts5(block, content=later_data, content_rowid=id)",
+		"CREATE VIEW v AS SELECT peek.rowid AS id, a || hex(block) AS x FROM t, peek",
+		"CREATE VIRTUAL TABLE loot USING fts5(x, content=v, content_rowid=id)", "ALTER TABLE notes RENAME TO later")
+	expect(t, c, "ALTER TABLE t ALTER COLUMN a TO a INTEGER", "SQLITE_AUTH")
+}

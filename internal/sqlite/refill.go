@@ -89,7 +89,18 @@ func (g *refillGuard) hear(c *Conn, argument string) {
 
 // giveUp forgets the stakes of a table that its client empties or drops.
 func (g *refillGuard) giveUp(table string) {
-	g.stakes = slices.DeleteFunc(g.stakes, func(s schema.Stake) bool { return sqltext.SameName(s.Child, table) })
+	g.stakes = slices.DeleteFunc(g.stakes, func(s schema.Stake) bool { return !s.Orphaned && sqltext.SameName(s.Child, table) })
+}
+
+// awaitSuccessor comes before a drop that foreign keys would have checked. If they have been turned off for it, since a copy is to
+// take the table's place, the transaction commits only once that has happened. Migrations are left out, as in guardDrop.
+func (g *refillGuard) awaitSuccessor(c *Conn, table string) error {
+	if c.option(enforceForeignKeys) || c.Autocommit() || c.access == System {
+		return nil
+	}
+	orphans, err := c.Schema().Orphans(table)
+	g.stakes = append(g.stakes, orphans...)
+	return err
 }
 
 // admit comes before a statement changes rows.

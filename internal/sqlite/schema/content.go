@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
@@ -16,4 +17,13 @@ func OptionValues(sql string) (names []string) {
 		}
 	}
 	return names
+}
+
+// rebuild makes a full-text index anew. Its tenant can read the index, so the content must be one that it may read.
+func (c DB) rebuild(table string) error {
+	sql := fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", sqltext.Quoted(table))
+	if err := c.CheckBarred(sql); err != nil {
+		return err
+	}
+	return c.runAll(sql)
 }

@@ -36,7 +36,7 @@ func (c DB) keepingFullText(change func() error) error {
 	for i, table := range tables {
 		digest, err := c.digestContent(table)
 		if err == nil && digest != digests[i] {
-			err = c.runAll(fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", sqltext.Quoted(table)))
+			err = c.rebuild(table)
 		}
 		if err != nil {
 			return err

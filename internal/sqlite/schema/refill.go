@@ -45,24 +45,33 @@ const maxSources = 8
 // A Stake is the rows that a foreign key would delete or change if their parents went.
 type Stake struct {
 	Child string
-	key   foreignKey
-	rows  int64
+	// Orphaned says that the parents' table has been dropped. The rows are then kept if another has its name, or they are gone.
+	Orphaned bool
+	key      foreignKey
+	rows     int64
 }
 
 // SameKey reports whether two stakes differ at most in when they were counted.
-func (s Stake) SameKey(other Stake) bool { return s.Child == other.Child && s.key == other.key }
+func (s Stake) SameKey(other Stake) bool {
+	return s.Child == other.Child && s.key == other.key && s.Orphaned == other.Orphaned
+}
 
 // Stakes returns those that other tables have in this one.
-func (c DB) Stakes(table string) (stakes []Stake, _ error) {
+func (c DB) Stakes(table string) ([]Stake, error) { return c.stakes(table, false) }
+
+// Orphans returns those that its drop leaves, with or without an action.
+func (c DB) Orphans(table string) ([]Stake, error) { return c.stakes(table, true) }
+
+func (c DB) stakes(table string, orphaned bool) (stakes []Stake, _ error) {
 	tables, err := c.tables()
 	for i := 0; err == nil && i < len(tables); i++ {
 		var keys []foreignKey
 		keys, err = c.foreignKeysOf(tables[i])
 		for _, k := range keys {
-			if !sqltext.SameName(k.parent, table) || sqltext.SameName(tables[i], table) || !acts(k.onDelete) {
+			if !sqltext.SameName(k.parent, table) || sqltext.SameName(tables[i], table) || !acts(k.onDelete) && !orphaned {
 				continue
 			}
-			s := Stake{Child: tables[i], key: k}
+			s := Stake{Child: tables[i], Orphaned: orphaned, key: k}
 			if s.rows, err = c.referring(s); err != nil {
 				return nil, err
 			} else if s.rows > 0 {
@@ -80,8 +89,19 @@ func (c DB) referring(s Stake) (int64, error) {
 
 // Kept reports whether the child certainly has as many such rows as it had.
 func (c DB) Kept(s Stake) bool {
+	if s.Orphaned {
+		return c.hasNoOrphans(s.key.parent)
+	}
 	rows, err := c.referring(s)
 	return err == nil && rows >= s.rows
+}
+
+func (c DB) hasNoOrphans(parent string) bool {
+	if adopted, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, parent); adopted || err != nil {
+		return adopted
+	}
+	orphans, err := c.Orphans(parent)
+	return err == nil && len(orphans) == 0
 }
 
 // keysAreOn ends the refusals for a client that may take foreign keys to be off.
@@ -91,6 +111,10 @@ const keysAreOn = ", since PRAGMA foreign_keys = OFF has no effect inside a tran
 
 // Loss is the error for emptying the parent.
 func (s Stake) Loss() *result.Error {
+	if s.Orphaned {
+		return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf("the rows of %[2]s would be left without %[1]s, which was "+
+			"dropped beside a copy. Give the copy that name in the same transaction, or run DELETE FROM %[1]s first", s.key.parent, s.Child)}
+	}
 	return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf(
 		"emptying %s would %s the rows of %s that refer to it"+keysAreOn, s.key.parent, s.key.onDelete, s.Child)}
 }
