@@ -193,7 +193,12 @@ var ErrFailed = errors.New("failed migration")
 
 // CatchUp returns nil once a database that was just made has every released migration, or is held.
 func (m *Migrator) CatchUp(ctx context.Context, database string) error {
-	refused, err := m.bringLevel(context.WithValue(ctx, arriving{}, true), database)
+	return m.CatchUpAgain(context.WithValue(ctx, arriving{}, true), database)
+}
+
+// CatchUpAgain is CatchUp for a database whose creation is repeated. That one may have been in use.
+func (m *Migrator) CatchUpAgain(ctx context.Context, database string) error {
+	refused, err := m.bringLevel(ctx, database)
 	if err != nil {
 		return fmt.Errorf("%w: %q exists, but may lack a migration until 'flotilla migrate' exits 0: %v",
 			cluster.ErrUnknown, database, err)

@@ -33,6 +33,13 @@ func TestACreationWhoseMigrationFailedIsAnError(t *testing.T) {
 		}
 	}
 	o.want(3, line("db create created"), "exists, but has failed migration 2_counter", "NOT NULL")
+	// A sign-up takes 409 for the success of its first attempt.
+	if status, answer := o.request("PUT", "/v1/databases/put", nil); status != 422 {
+		t.Errorf("its repeat gets %d %s", status, answer)
+	}
+	if status, answer := o.request("PUT", "/v1/databases/old", nil); status != 409 {
+		t.Errorf("that of a sound one gets %d %s", status, answer)
+	}
 	o.want(3, line("db import imported", file), "Imported", "2_counter")
 	o.want(3, line("db import imported", file), "already holds", "2_counter")
 	o.want(0, line("db import --skip-existing imported", file), "Skipped", "2_counter")

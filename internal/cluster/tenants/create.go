@@ -1,6 +1,7 @@
 package tenants
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +63,10 @@ func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader, admit func
 	}
 	cr := &creation{Tenants: t, admit: admit}
 	if err := cr.run(ctx, db, file); err != nil {
+		// A sign-up takes this error for the success of its earlier attempt. To an import, any other would say that its file is there.
+		if errors.Is(err, outcome.ErrExists) && file == nil && t.repeated != nil {
+			err = cmp.Or(t.repeated(ctx, db.Name), err)
+		}
 		return "", err
 	}
 	// This mostly waits, so it holds no place in the queue.

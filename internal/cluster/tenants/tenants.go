@@ -59,6 +59,7 @@ type Tenants struct {
 	creating sync.Map // the ids of the groups that this node is creating now
 
 	created    func(ctx context.Context, name string) error // may be nil
+	repeated   func(ctx context.Context, name string) error // likewise
 	migrations Migrations                                   // likewise
 	ended      func(End)                                    // likewise
 }
@@ -76,6 +77,9 @@ func New(p Parts, tempDir string, checkTime time.Duration) *Tenants {
 // OnCreate sets work to do on each database created through this node, once it is usable and before
 // [Tenants.Create] returns. Call it before any creation.
 func (t *Tenants) OnCreate(f func(ctx context.Context, name string) error) { t.created = f }
+
+// OnRepeat sets work to do before the creation of an empty database is told that it exists. Its error takes the place of that.
+func (t *Tenants) OnRepeat(f func(ctx context.Context, name string) error) { t.repeated = f }
 
 // Serve answers other nodes from now on.
 func (t *Tenants) Serve() {
