@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Rank is the size of the backlog from which an audit line is dropped. So no number of lines can
@@ -33,6 +35,8 @@ const (
 	safePatience = time.Second
 	// maxWrite is about the most that one write has.
 	maxWrite = 4 << 10
+	// spareRoom is what the file can take on a full disk: the lines of some thousand acts.
+	spareRoom = 1 << 20
 )
 
 // An Audit is the audit log. Its lines go where the others do, but at any log level and in a queue of their
@@ -50,6 +54,7 @@ type Audit struct {
 	// These count bytes since the start. The file has those from fileFrom to fileTo.
 	taken, fileFrom, fileTo int64
 	waiters                 []waiter // in the order of their ends
+	diskFull                bool     // the file has had no room for lines that the reader lacks
 	writing, minding        bool     // a goroutine is in write, or in mind
 }
 
@@ -75,6 +80,7 @@ func (a *Audit) Keep(path string, syncFailed func(error)) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.syncFailed = syncFailed; a.path == "" {
+		setRoomAside(path)
 		if a.path = path; len(left) > 0 {
 			a.add(append(bytes.TrimRight(left, "\x00\n"), '\n')) // a crash may have cut the last line short
 			a.fileTo = a.end()
@@ -86,7 +92,7 @@ func (a *Audit) Keep(path string, syncFailed func(error)) error {
 // Log queues a line, and reports whether there was room for it. It does not block.
 func (a *Audit) Log(rank Rank, message string, attributes ...any) bool {
 	a.mu.Lock()
-	full := len(a.backlog) >= int(rank)
+	full := len(a.backlog) >= int(rank) || a.diskFull && a.backlog != nil && rank != Outcome
 	a.mu.Unlock()
 	if full {
 		dropped.Add(1)
@@ -162,7 +168,7 @@ func (a *Audit) write() {
 	for n := 0; ; {
 		a.mu.Lock()
 		if a.backlog, a.taken = a.backlog[n:], a.taken+int64(n); len(a.backlog) == 0 {
-			a.backlog, a.writing = nil, false
+			a.backlog, a.writing, a.diskFull = nil, false, false
 		}
 		lines, taken := a.backlog, a.taken
 		a.mu.Unlock()
@@ -215,16 +221,35 @@ func (a *Audit) updateFile(behind bool) {
 	defer a.excuseDisk()()
 	if spent {
 		_ = os.Remove(path) // or a start repeats its lines
+		setRoomAside(path)
 	}
 	if spent || from == to {
 		from, to = taken, taken
 	}
-	if behind && to < end && a.appendFile(path, backlog[to-taken:]) == nil {
-		to = end
+	var err error
+	if behind && to < end {
+		if err = a.appendFile(path, backlog[to-taken:]); err == nil {
+			to = end
+		}
 	}
 	a.mu.Lock()
-	a.fileFrom, a.fileTo = from, to
+	a.fileFrom, a.fileTo, a.diskFull = from, to, lacksRoom(err)
 	a.mu.Unlock()
+}
+
+// spareSuffix ends the name of an empty file that has spareRoom allocated. It becomes the file when that is first needed.
+const spareSuffix = ".spare"
+
+// setRoomAside does what it can. If that is nothing, acts are refused once the disk is full.
+func setRoomAside(path string) {
+	if f, err := os.OpenFile(path+spareSuffix, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, spareRoom)
+		f.Close()
+	}
+}
+
+func lacksRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // excuseDisk lets those who wait go on from time to time, until it is stopped.
@@ -245,6 +270,9 @@ func (a *Audit) excuseDisk() (stop func()) {
 
 // appendFile adds all of some lines, or tries to add none. Its sync survives a power cut after their acts.
 func (a *Audit) appendFile(path string, lines []byte) error {
+	if _, err := os.Lstat(path); err != nil {
+		_ = os.Rename(path+spareSuffix, path)
+	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -258,7 +286,7 @@ func (a *Audit) appendFile(path string, lines []byte) error {
 		return errors.Join(err, f.Truncate(size))
 	}
 	err = f.Sync()
-	if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); err != nil && !full {
+	if err != nil && !lacksRoom(err) {
 		a.mu.Lock()
 		syncFailed := a.syncFailed
 		a.mu.Unlock()

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // stalledAudit returns a log that nothing has read yet, at a level that hides all other lines.
@@ -88,5 +90,28 @@ func TestAFailedSyncOfTheFileIsReported(t *testing.T) {
 	case <-failed.Done():
 	case <-time.After(30 * time.Second):
 		t.Fatal("nobody was told")
+	}
+}
+
+func TestOnAFullDiskAnActHasItsLineOrIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, "size=2m"); err != nil {
+		t.Skip("a full disk needs root:", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
+	path := filepath.Join(dir, "audit")
+	crashed, _, _ := stalledAudit(t, path)
+	if err := os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 4<<20), 0o600); !lacksRoom(err) {
+		t.Fatal("the disk is not full:", err)
+	}
+	crashed.Log(Act, "erased")
+	crashed.Flush()
+	for acts := 0; crashed.Log(Act, strings.Repeat("x", 64<<10)); acts++ {
+		if crashed.Flush(); acts > 100 {
+			t.Fatal("acts go on without their lines")
+		}
+	}
+	if kept, err := os.ReadFile(path); !strings.Contains(string(kept), "msg=erased") {
+		t.Error("a crash would lose the line:", err)
 	}
 }

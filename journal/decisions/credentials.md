@@ -14,7 +14,7 @@ The options below were reasoned, and only the chosen ones built. None touches a 
 | `provision` makes tokens only for what it created | The service that renews tokens is the same one, and its own token is renewed too | Any database. The guide says that it can so reach rows |
 | A token dies with the one that made it | An operator's token lasts a day, and Prometheus's a year | It outlives it. The audit line has the id of each token made |
 
-One function, `api.scopesFor`, holds the rule. The audit log uses it too: whatever is no `GET`, or is open to no scope, is an act. So a new request is audited without anyone's remembering to.
+One table, in `api/scopes.go`, holds the rule. The audit log uses it too: whatever is no `GET`, or is open to no scope, is an act. So a new request is audited without anyone's remembering to.
 
 ## The audit log
 
@@ -48,7 +48,7 @@ These hold for 0.2.0.
 
 Requests without a good token, and those of a database's token, are only counted. A request that its token may not make gets only the second line.
 
-If [the log's reader](../../docs/guides/operate.md#monitoring) stalls for 0.1 s, lines wait for it in `tmp/audit` of the data directory, through a crash too. A restart may repeat some. If the disk is full, they wait only in memory.
+If [the log's reader](../../docs/guides/operate.md#monitoring) stalls for 0.1 s, lines wait for it in `tmp/audit` of the data directory, through a crash too. A restart may repeat some. On a full disk it has room for 1 MiB, and then acts are refused.
 Once 1 MiB is waiting, the lines of refused requests are dropped and counted. No act goes without its lines: from 16 MiB that node answers `NOT_APPLIED` to SQL with an admin token
 and to the scope `provision`, and from 32 MiB to all that it would log.
 
