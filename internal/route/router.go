@@ -267,6 +267,11 @@ func (r *Router) Drain(ctx context.Context) {
 	r.mu.Lock()
 	r.draining = true
 	r.unlock()
+	r.AwaitCalls(ctx)
+}
+
+// AwaitCalls returns once none is in flight, from this node or at it, but those of Flotilla's own that have followed Drain.
+func (r *Router) AwaitCalls(ctx context.Context) {
 	r.await(ctx, func() bool {
 		return r.calls == r.background && !r.anyContact(func(p *contact) bool { return len(p.serving) > 0 })
 	})
