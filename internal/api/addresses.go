@@ -9,14 +9,14 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 )
 
-// serveAddresses tells the holder of a database's token where the nodes are, so that a client
+// serveAddresses tells the holder of a token for a database, or for its feed, where the nodes are, so that a client
 // which was given one address outlives that node.
 func (s *Server) serveAddresses(w http.ResponseWriter, r *http.Request, name string) {
 	if r.Method != http.MethodGet {
 		failMethod(w, r, http.MethodGet)
 		return
 	}
-	grant, p := s.controller.Authorize(name, admission.Bearer(r.Header.Get("Authorization")))
+	grant, p := s.controller.AuthorizeLook(name, tokenOf(r))
 	if p == nil {
 		p = s.controller.Vouch(grant)
 	}

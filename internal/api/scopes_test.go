@@ -15,6 +15,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/feeds"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/cluster/shutdown"
@@ -126,6 +127,15 @@ func TestTheListOfChangedDatabasesIsAudited(t *testing.T) {
 	}
 }
 
+func TestAFollowerOfTheFeedLearnsWhereTheNodesAre(t *testing.T) {
+	secret, sign := newSecret(t)
+	f := start(t, Options{Secret: secret, Cluster: new(soleCluster)})
+	token := "Bearer " + sign(auth.Claims{Scope: auth.Feed, Match: "acme"})
+	f.expect(f.do("GET /db/acme/nodes", nil, "Authorization", token), 200, "nodes")
+	f.expect(f.do("GET /db/rival/nodes", nil, "Authorization", token), 403, "")
+	f.expect(f.do("POST /db/acme/v2/pipeline", text("{}"), "Authorization", token), 403, "runs no SQL")
+}
+
 func TestALimitThatIsNullMakesNoToken(t *testing.T) {
 	f, tokens := startScoped(t, nil)
 	for route, body := range map[string]string{
@@ -173,6 +183,8 @@ func TestANodeAsksAboutRevocationsBeforeEachAct(t *testing.T) {
 type soleCluster struct{ fakeCluster }
 
 func (*soleCluster) HTTPAddress(string) string { return "" }
+
+func (*soleCluster) Cells() ([]cluster.Cell, error) { return nil, nil }
 
 func TestRowsAreFetchedOnlyFromAMember(t *testing.T) {
 	f := start(t, Options{Node: "n1", Cluster: new(soleCluster)})

@@ -84,11 +84,12 @@ func (s *Server) serveCall(
 	body, hold, p := s.controller.ReadBody(grant, r.Body, r.ContentLength)
 	x := &admission.Exchange{Grant: grant, Kind: kind, Key: keyOf(r), Body: body, OwnClient: admission.IsOwnClient(r.Header)}
 	x.RequestID, x.Traced = r.Header.Get(admission.RequestIDHeader), r.Header.Get(admission.TraceHeader) != ""
+	x.Repeats = mayBeKeyedRepeat(r)
 	var response admission.Response
 	var client stock.Client
 	visit := workaround.Visit{Request: r, URLBaton: urlBaton, Exchange: x}
 	switch trust(r, p == nil); {
-	case p == nil && urlBaton == "" && s.redirectToKey(w, r, x):
+	case p == nil && s.redirectToKey(w, r, x, urlBaton != ""):
 		hold.Release()
 		return
 	case p == nil:

@@ -38,12 +38,12 @@ func (s *Server) serveStateless(w http.ResponseWriter, r *http.Request, name str
 		fail(w, r, ofUnseenRepeat(r, p))
 		return
 	}
-	x := &admission.Exchange{Grant: grant, Kind: database.PipelineV3, Key: keyOf(r), Body: call.Pipeline}
+	x := &admission.Exchange{Grant: grant, Kind: database.PipelineV3, Key: keyOf(r), Body: call.Pipeline, Repeats: mayBeKeyedRepeat(r)}
 	x.RequestID, x.Traced = r.Header.Get(admission.RequestIDHeader), r.Header.Get(admission.TraceHeader) != ""
 	if c := connOf(r); c != nil {
 		x.From = c.RemoteAddr()
 	}
-	if s.redirectToKey(w, r, x) {
+	if s.redirectToKey(w, r, x, false) {
 		return
 	}
 	nodesTurn(r, name)

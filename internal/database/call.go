@@ -59,7 +59,9 @@ type Call struct {
 	// Ticket, unless it is zero, names this attempt at the call, so that its outcome can be found out.
 	Ticket receipts.Ticket
 	Origin Origin
-	barred bool // see [Bar]
+	// Repeats says that it has a key, and that its runtime may have sent it before, unknown to the application. It does not travel between nodes.
+	Repeats bool
+	barred  bool // see [Bar]
 }
 
 // An Origin is the node that has sent an attempt at a call here, which may be this one, and its number for that.

@@ -146,7 +146,7 @@ func failDecoded(p *hrana.Pipeline, c *Call, rest *hrana.Omitted, requests int, 
 	tells := s.Abandons(p) || c.client().DropsStreams() || intent.Statements == 0 && !s.OnSocket && p.Baton != nil
 	if refused := code == hrana.CodeNotApplied || code == hrana.CodeSuspended; refused && s.AsksOutcome(intent) {
 		code, message = inDoubtDespite(code, "cannot tell now whether the transaction has committed; ask again: ", message)
-	} else if refused && IsStreamKey(c.Key) {
+	} else if refused && (c.Repeats || IsStreamKey(c.Key)) {
 		code, message = inDoubtDespite(code, MayBeRepeat, message)
 	}
 	if c.endsAnotherStream(&s, p) {

@@ -99,7 +99,7 @@ func (x *executor) checkStatement(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 
 // ActionRefusal implements [sqlite.KeysGuesser].
 func (x *executor) ActionRefusal(saidOn bool) (sqlite.ActionRefusal, error) {
-	refusal, err := x.guard.ActionRefusal(x.at.Step, saidOn, x.clients, x.keys, x.m.now())
+	refusal, err := x.guard.ActionRefusal(saidOn, x.clients, x.keys, x.m.now())
 	if _, own := statementError(err); err != nil && !own {
 		x.halt = err // the fault of the connection that has read the notes is the call's
 	}

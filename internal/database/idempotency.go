@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/database/keys"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -38,9 +39,11 @@ func (x *executor) checkKey(j *job) error {
 	}
 	intent := x.stream.Intent(&x.pipeline)
 	takesLock := intent.Statements == 1 && intent.First == sqlite.BeginWrite && !x.stream.InTransaction()
+	// A client's own key must not be spent on the refusal that some endings give a BEGIN.
+	standsAlone := intent.StandsAlone || intent.StartsOver && x.stream.TakesBegin()
 	switch unasked := IsStreamKey(j.Key); {
-	case unasked && intent.StandsAlone:
-	case unasked, !intent.StandsAlone && !takesLock:
+	case unasked && (standsAlone || intent.StartsOver):
+	case unasked, !standsAlone && !takesLock:
 		return errKeyInTransaction
 	case !x.m.options.Allows(format.Fourth): // an earlier leader would refuse the repeat
 		return errKeyNeedsUpgrade
@@ -63,7 +66,12 @@ func (x *executor) endStrayTransaction(j *job) {
 func (j *job) recordsKey() bool { return j.Key != "" && j.keyUse == keysCall && !j.ReadOnly }
 
 // identity is what tells a repeat of the call from any other.
-func (c *Call) identity() keys.Call { return keys.Call{Body: c.Body, Token: c.Token.Digest} }
+func (c *Call) identity() keys.Call {
+	if c.Key == "" || IsStreamKey(c.Key) { // so it is the runtime that repeats it, byte for byte
+		return keys.Call{Body: c.Body, Token: c.Token.Digest}
+	}
+	return keys.Call{Body: stock.AsRepeated(c.Body), Token: c.Token.Digest}
+}
 
 // recordKey records the result of a call whose key has been missed in this turn.
 func (t *tenant) recordKey(j *job, result, scratch []byte, slack keys.Slack) error {
@@ -91,5 +99,5 @@ func StreamKey(key string) string { return "\n" + key }
 // IsStreamKey reports whether it is one.
 func IsStreamKey(key string) bool { return strings.HasPrefix(key, StreamKey("")) }
 
-// MayBeRepeat begins the refusal of a call with a [StreamKey], which cannot say that the call was never applied.
+// MayBeRepeat begins the refusal of a call that [Call.Repeats] or has a [StreamKey], which cannot say that the call was never applied.
 const MayBeRepeat = "the browser or runtime may have sent this before, and that may have been applied; this attempt was refused: "

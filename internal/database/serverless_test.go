@@ -49,12 +49,13 @@ func TestTheServerlessClientsMigrationSetsOffNoAction(t *testing.T) {
 		write + remove + fill: true,
 		write + "WITH o AS (SELECT 1) DELETE FROM main.[P] WHERE id IN o;" + fill: true,
 		write + "INSERT OR REPLACE INTO p VALUES (1, 'b');":                       true,
+		write + remove: true,
+		write + "INSERT INTO p VALUES (2, replace('a', 'a', 'b'));" + remove: true,
 
-		write + remove: false,
-		write + "INSERT INTO p VALUES (2, replace('a', 'a', 'b'));" + remove:   false,
-		write + "DELETE FROM c WHERE 0; INSERT INTO c VALUES (NULL);" + remove: false,
-		write + "CREATE TABLE x (a); DELETE FROM c;" + remove + fill:           false,
-		"BEGIN DEFERRED; CREATE TABLE x (a);" + remove + fill:                  false,
+		write + "DELETE FROM c;" + remove:                            false,
+		"BEGIN DEFERRED;" + remove:                                   false,
+		write + "CREATE TABLE x (a); DELETE FROM c;" + remove + fill: false,
+		"BEGIN DEFERRED; CREATE TABLE x (a);" + remove + fill:        false,
 	} {
 		h := newFamily(t, "CASCADE ON UPDATE SET NULL")
 		c := h.client()

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"regexp"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/stream"
@@ -18,8 +19,12 @@ const catchUpTries, catchUpPause = 20, 4 * time.Millisecond
 // shareable reports whether any replica could run a long read to its end.
 func (x *executor) shareable() bool {
 	c := x.call
-	return c.Stage == First && c.Key == "" && !c.System && x.pipeline.Baton == nil && x.pipeline.Closes()
+	standsAlone := c.Key == "" && !c.System && x.pipeline.Baton == nil && x.pipeline.Closes()
+	return c.Stage == First && standsAlone && !asksForLimit.Match(c.Body)
 }
+
+// asksForLimit finds the one thing that a read can ask, and only the leader knows.
+var asksForLimit = regexp.MustCompile(`(?i)max_page_count`)
 
 // share reports whether it has referred a call, whose turn has just committed, to the followers.
 func (t *tenant) share(j *job) bool {

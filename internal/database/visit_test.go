@@ -67,6 +67,9 @@ func TestABusyLeaderRefersALongReadToAReplicaThatHasCaughtUp(t *testing.T) {
 
 	(&client{h: leader, call: Call{Stage: Last}}).expect("300000 1,2 ok", report...)
 	leader.keyed("k").expect("300000 1,2 ok", report...) // only the leader could record an error
+	if r := <-leader.client().send(longRead, "PRAGMA max_page_count", closeStream); r.Status != OK {
+		t.Errorf("a follower would show no limit: %v", r.Status)
+	}
 }
 
 func TestALeaderThatIsNotConfirmedRefersNothing(t *testing.T) {

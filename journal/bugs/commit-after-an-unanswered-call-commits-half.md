@@ -1,6 +1,6 @@
 # The Go driver's COMMIT goes on without a call that never arrived
 
-Status: open
+Status: fixed only in the sense that it is no bug of Flotilla's: the same program goes wrong on a SQLite file
 
 **Found by** the tester of clients.
 
@@ -17,6 +17,7 @@ So the nodes get the same bytes as for a transaction that never had the credit, 
 | Redirect each call, so that it shows itself twice | The first of the two is the one that is lost |
 | Refuse a `COMMIT` after a pause | A refused dial takes less time than a round trip |
 
-On stock SQLite too, `COMMIT` after a statement's error commits the others.
+**On a file.** With `go-sqlite3`, a statement whose deadline has passed before it runs fails in the same way, and `Commit` stores the others. There is one difference: a write that is interrupted
+while it runs on a file rolls its transaction back, and a call that is lost on the way cannot. In both the program has ignored an error. [The reference](../../docs/reference/other-clients.md#go) says so.
 
-**Test.** `TestGoCommitsNoTransactionThatLacksAnUnansweredCall`, which is expected to fail. It also checks that the nodes get the same calls as for a sound transaction without the credit.
+**Test.** `clients.TestACommitAfterAnIgnoredErrorStoresTheRestAsOnAFile`.

@@ -1,6 +1,6 @@
 # After db.Exec("BEGIN"), Go's pool can give the next statement to another connection
 
-Status: open
+Status: fixed as far as a node can. In what remains, the same program goes wrong on a SQLite file
 
 Also: idle-database-forgets-gos-begin, which is mended.
 
@@ -32,4 +32,4 @@ in which one goroutine calls `db.Begin()` and another sends the statement. The n
 
 To hold the statement until the twins differ does not help: the first program waits for its answer, and so does a `sql.Tx` that needs it. To run it inside the transaction would lose the twin's write at a `ROLLBACK`.
 
-**Test.** `TestGoRunsNothingOutsideTheTransactionOfItsPool`, which is expected to fail.
+**Test.** `clients.TestGosPoolPartsAStatementFromItsBeginAsOnAFile` shows the first row on both. On a file a write on another connection waits for no lock at all, since a deferred `BEGIN` has taken none.

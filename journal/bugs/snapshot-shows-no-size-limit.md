@@ -6,9 +6,9 @@ Status: fixed
 
 **Cause.** Only the writer's connection has the limit.
 
-**Fix.** A reader answers from the limit that the writer last had. A long call that a follower runs, and that also asks this, still shows none.
+**Fix.** A reader answers from the limit that the writer last had. A long call that also asks this stays with the leader, since a follower would show none.
 
-**Test.** `database.TestASnapshotKnowsTheSizeLimit`.
+**Test.** `database.TestASnapshotKnowsTheSizeLimit` and `database.TestABusyLeaderRefersALongReadToAReplicaThatHasCaughtUp`.
 
 **Cost.** None.
 

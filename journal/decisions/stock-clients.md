@@ -56,7 +56,7 @@ as two values that stand for none. The count of changes has no setter, so that i
 Its calls have the bytes of the main API's. Only `execute()` drops names, and that is the only use of a cursor with arguments, so batches keep positional arguments for named parameters. `$1, $2` is refused like any names: an object's keys may come in another order.
 
 To refuse every cascade in a `"write"` batch would stop the ordinary deletion of a parent. So an action is refused only if the batch changes the schema, or the statement replaces rows, or deletes from a table that a later one fills.
-A `migrate()` that only deletes or rekeys a parent [still runs the action](../bugs/serverless-migrate-cascades-from-a-deleted-row.md) that its schema declares.
+A `migrate()` that only deletes or rekeys a parent [ran the action, until all were refused](../bugs/serverless-migrate-cascades-from-a-deleted-row.md) that its schema declares.
 
 ## Cost
 

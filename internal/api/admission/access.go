@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -86,6 +87,16 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 		Database: name, readOnly: claims.ReadOnly, epoch: claims.Epoch,
 		token: claims.Identity, issuer: claims.Issuer(), subject: claims.Subject,
 	}, nil
+}
+
+// AuthorizeLook is Authorize for a request that runs no SQL, and is also open to those who follow the database's feed.
+func (g *Controller) AuthorizeLook(name, token string) (Grant, *Problem) {
+	claims, p := g.verify(token)
+	if p != nil || claims.Scope != auth.Feed {
+		return g.Authorize(name, token)
+	}
+	grant := Grant{Database: name, readOnly: true, service: true, token: claims.Identity, issuer: claims.Issuer()}
+	return grant, cmp.Or(CheckName(name), g.admitService(claims, name))
 }
 
 // admitService checks a service's token against a database.
@@ -175,3 +186,7 @@ func (g *Controller) judge(token auth.Identity, issuer string) error {
 	}
 	return g.revocations.Judge(token)
 }
+
+// SignsKeyed reports whether a call with a key of its client's may name that client. An earlier leader would take the
+// name for a part of the call, and a repeat without it for another.
+func (g *Controller) SignsKeyed() bool { return g.cluster.Allows(format.Fifth) }

@@ -118,6 +118,7 @@ type Exchange struct {
 	From  fmt.Stringer // the client's address; nil if the node calls on its own
 	// OwnClient says that it came with a [ClientHeader].
 	OwnClient bool
+	Repeats   bool // see [database.Call]
 	// RequestID and Traced are from a [RequestIDHeader] and a [TraceHeader].
 	RequestID string
 	Traced    bool
@@ -191,7 +192,7 @@ func (g *Controller) call(x *Exchange) database.Call {
 	c := database.Call{
 		Kind: x.Kind, Body: x.Body, Key: x.Key,
 		ReadOnly: x.Grant.readOnly, Epoch: x.Grant.epoch, Token: x.Grant.token,
-		Service: x.Grant.service, NoDDL: x.Grant.noDDL,
+		Service: x.Grant.service, NoDDL: x.Grant.noDDL, Repeats: x.Repeats,
 	}
 	if g.cluster.Allows(format.Fourth) { // until then it is plain Hrana, as at an older leader
 		c.OwnClient, c.Actor = x.OwnClient, x.Grant.subject

@@ -17,6 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stock"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
@@ -180,7 +181,7 @@ func (c *conn) call(l *loop, r request) {
 		l.post(c)
 		return
 	}
-	if r.key == nil {
+	if r.key == nil || r.client != stock.AnyClient && g.SignsKeyed() {
 		r.body = r.client.Sign(r.body)
 	}
 	c.exchange = admission.Exchange{

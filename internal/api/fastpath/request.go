@@ -77,7 +77,7 @@ func parse(b []byte, maxBody int64) (r request, err error) {
 	if h.client != nil {
 		r.own = true
 	} else if r.client = workaround.Identify(h.version, r.kind, r.body); workaround.Follows(r.client, r.body) ||
-		workaround.RepeatsUnasked(r.client, h.agent) {
+		workaround.RepeatsUnasked(r.client, workaround.Runtime{Agent: h.agent, Language: h.language, HasMode: h.mode != nil}) {
 		return r, errForeign
 	}
 	r.size += length
@@ -101,7 +101,7 @@ func (r *request) takeTarget(line []byte) bool {
 
 // headers holds the values that matter. Each is nil until its header is seen.
 type headers struct {
-	host, length, connection, authorization, key, id, echo, cluster, trace, version, client, agent []byte
+	host, length, connection, authorization, key, id, echo, cluster, trace, version, client, agent, language, mode []byte
 }
 
 func (h *headers) take(line []byte) bool {
@@ -133,6 +133,10 @@ func (h *headers) take(line []byte) bool {
 		field = &h.version
 	case equalFold(name, "flotilla-client"):
 		field = &h.client
+	case equalFold(name, "accept-language"):
+		field = &h.language
+	case equalFold(name, "sec-fetch-mode"):
+		field = &h.mode
 	case equalFold(name, "transfer-encoding"), equalFold(name, "expect"),
 		equalFold(name, "upgrade"):
 		return false // these change what follows the head

@@ -2,6 +2,7 @@ package workaround
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -12,11 +13,26 @@ import (
 // VersionHeader is where the native client and the Go driver name themselves.
 const VersionHeader = "X-Libsql-Client-Version"
 
-// RepeatsUnasked reports whether the runtime of a client with that User-Agent may send a call twice: see api/once.go.
-// Deno's fetch does, as a browser's. Go does only in HTTP/2, which a proxy may speak to it unseen. But Go's own
-// User-Agent names the protocol, and any other leaves that open.
-func RepeatsUnasked(c stock.Client, agent []byte) bool {
-	return bytes.HasPrefix(agent, []byte("Deno/")) || c == stock.GoDriver && string(agent) != "Go-http-client/1.1"
+// A Runtime is what a request's headers show of the code that has sent it.
+type Runtime struct {
+	Agent    []byte // User-Agent
+	Language []byte // Accept-Language
+	HasMode  bool   // Sec-Fetch-Mode
+}
+
+// RepeatsUnasked reports whether a client's runtime may send a call twice: see api/once.go.
+//
+// Of the fetch functions outside browsers, only Node's is known not to, and Bun's from 1.3.14. Deno's shows under any User-Agent,
+// by an Accept-Language that Node's sends only with a mode. Go repeats only in HTTP/2, which a proxy may speak to it unseen.
+// But Go's own User-Agent names the protocol, and any other leaves that open.
+func RepeatsUnasked(c stock.Client, r Runtime) bool {
+	if version, isBun := bytes.CutPrefix(r.Agent, []byte("Bun/")); isBun {
+		var n [3]int
+		_, _ = fmt.Sscanf(string(version), "%d.%d.%d", &n[0], &n[1], &n[2]) // what it cannot read is early
+		return slices.Compare(n[:], []int{1, 3, 14}) < 0
+	}
+	isDeno := bytes.HasPrefix(r.Agent, []byte("Deno/")) || string(r.Language) == "*" && !r.HasMode
+	return isDeno || c == stock.GoDriver && string(r.Agent) != "Go-http-client/1.1"
 }
 
 // Both clients that are followed put their baton first, even if it is null.

@@ -75,7 +75,7 @@ func (t *Tracker) Do(v Visit) (admission.Response, stock.Client) {
 		client = stock.Serverless
 	}
 	switch {
-	case x.Key != "" && !database.IsStreamKey(x.Key): // a repeat must have the same bytes
+	case x.Key != "" && !database.IsStreamKey(x.Key) && !t.o.Controller.SignsKeyed():
 		return t.o.Controller.Do(x), stock.AnyClient
 	case client == stock.Native:
 		return t.doNative(v), client

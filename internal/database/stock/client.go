@@ -46,6 +46,21 @@ func (c Client) Sign(body []byte) []byte {
 	return body
 }
 
+// AsRepeated returns what of a signed body stays the same when its application sends the call again, through any node. The
+// serverless client drops its baton after a failure.
+func AsRepeated(body []byte) []byte {
+	client := Signer(body)
+	if client == AnyClient || client == Stateless { // whose body a node has made
+		return body
+	}
+	rest := body[len(clientFields[client]):]
+	if baton, has := bytes.CutPrefix(rest, []byte(`"baton":"`)); has && client == Serverless {
+		_, rest, _ = bytes.Cut(baton, []byte(`"`))
+		return slices.Concat([]byte(`{"baton":null`), rest)
+	}
+	return slices.Concat([]byte("{"), rest)
+}
+
 // Signer returns the client that has signed a body.
 func Signer(body []byte) Client {
 	for client := AnyClient + 1; int(client) < len(clientFields); client++ {

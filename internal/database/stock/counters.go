@@ -89,7 +89,7 @@ func (g *Guard) lostCounters(s *sqlite.Stmt, inScript bool) (lost sqlite.LostCou
 	unaware := hidden && !c.changed // wrappers read both after any write
 	isHeld := !hidden && !g.call.Closes && g.conn.Autocommit()
 	mayStore := !s.ReadOnly() && !isHeld
-	lost.RowID = (unaware || mayStore) && !c.inserted && g.conn.LastInsertRowID() == 0
+	lost.RowID = (mayStore && hidden || (unaware || mayStore) && !c.inserted) && g.conn.LastInsertRowID() == 0
 	lost.Changes = unaware && s.TotalChanges() == 0
 	lost.Total = lost.Changes && !inScript && g.conn.Autocommit() && g.call.hasOneStatement()
 	if lost.Refusal = errCounterLost; g.call.Client == GoDriver {

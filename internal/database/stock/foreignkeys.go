@@ -33,7 +33,7 @@ func (g *Guard) KeysWord() sqlite.KeysWord {
 	word := g.conn.Refills().KeysWord()
 	leftOff := word == sqlite.KeysOff && g.call.Stream.Session.NoForeignKeys && !g.doomed.isDump()
 	switch {
-	case g.refusedOff, leftOff && (g.call.Client.DropsStreams() || g.hidesEnd()):
+	case g.refusedOff, leftOff && (g.call.Client.DropsStreams() || g.call.Client == GoDriver || g.hidesEnd()):
 		return sqlite.KeysMissed
 	case word == sqlite.KeysOn:
 		return word
@@ -44,8 +44,8 @@ func (g *Guard) KeysWord() sqlite.KeysWord {
 // MustChangeNothing reports whether the call's OFF was refused within its transaction, which leaves the file as it was.
 func (g *Guard) MustChangeNothing() bool { return g.refusedOff && !g.doomed.keysOffOutside }
 
-// ActionRefusal is [sqlite.KeysGuesser] for the statement at a step of its request.
-func (g *Guard) ActionRefusal(step int, saidOn bool, m *Memory, k *keys.Table, now time.Duration) (sqlite.ActionRefusal, error) {
+// ActionRefusal is [sqlite.KeysGuesser] for the call.
+func (g *Guard) ActionRefusal(saidOn bool, m *Memory, k *keys.Table, now time.Duration) (sqlite.ActionRefusal, error) {
 	if g.own.conn != nil {
 		return g.own.actionRefusal(), nil
 	}
@@ -53,7 +53,7 @@ func (g *Guard) ActionRefusal(step int, saidOn bool, m *Memory, k *keys.Table, n
 	// A client that keeps a stream outside its transactions has it for a connection, and sends its PRAGMAs there.
 	keepsStream := c.Pipeline.Baton != nil && !g.continues && !c.Stream.OnSocket && c.Client == AnyClient
 	switch {
-	case g.mayMigrate(step):
+	case g.mayMigrate():
 		return actionInMigration, nil
 	case saidOn:
 		return nil, nil

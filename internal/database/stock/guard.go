@@ -42,7 +42,6 @@ type Guard struct {
 	changed    bool // the call has had an INSERT, an UPDATE or a DELETE
 	missedNone bool // its token has been found to have no note of a missed OFF
 	counters   counters
-	migration  migration
 	own        ownCall // in place of all that, for our own client
 }
 
@@ -50,11 +49,15 @@ type Guard struct {
 func (g *Guard) Begin(c Call, conn *sqlite.Conn, txn *Transaction) {
 	*g = Guard{call: c, conn: conn, continues: txn != nil, counters: countersOf(&c, txn)}
 	ends := c.Closes || c.Client.closesUnseen(c.Pipeline)
-	if !ends && !c.Client.DropsStreams() {
+	// The Go driver's pool drops a stream between two uses of its connection, which a sql.Conn does not.
+	mayBePooled := !ends && c.Client == GoDriver && txn == nil && c.Pipeline.Baton != nil
+	if !ends && !mayBePooled && !c.Client.DropsStreams() {
 		return
 	}
 	i := &g.doomed
-	i.read(&g.call)
+	if i.read(&g.call); mayBePooled {
+		i.allowKeysOff() // as tools for migrations need. It is noted as missed, until they send ON
+	}
 	// The serverless client's executeMultiple() keeps its stream, and later calls would join a script that lacks its COMMIT.
 	unfinished := c.Client == Serverless && i.Opens && !i.OpensLast && g.isScript()
 	if !ends && !unfinished && i.Open { // its stream lasts as long as that transaction
@@ -130,6 +133,9 @@ func (g *Guard) CheckRequest(n int, r *hrana.Request) error {
 }
 
 func (g *Guard) whyRefused(n int, r *hrana.Request) string {
+	if g.call.Client == GoDriver && hasReplacedText(g.call.Body) {
+		return notUTF8
+	}
 	i := &g.doomed
 	// Single statements that only read are a sound use of such a transaction: see CheckWrite.
 	mayOnlyRead := !i.OpensLast && r.Type != hrana.Sequence && g.call.Client == AnyClient
@@ -141,8 +147,15 @@ func (g *Guard) whyRefused(n int, r *hrana.Request) string {
 			return sqlite.Settings[k].String() + unusedSetting
 		}
 	}
-	if i.LeavesKeysOff() && i.Last.Request == n && g.hidesEnd() {
+	if i.Last.Request != n || !g.hidesEnd() {
+		return ""
+	} else if i.LeavesKeysOff() {
 		return keysLeftOff
+	}
+	for _, setting := range sqlite.Settings {
+		if i.leaves(setting) {
+			return setting.String() + unusedSetting
+		}
 	}
 	return ""
 }
@@ -166,7 +179,7 @@ func (g *Guard) CheckStatement(s *sqlite.Stmt, stmt *hrana.Stmt, mayWrite bool) 
 		return nil
 	}
 	s.Refuse(g.lostCounters(s, stmt == nil))
-	err := g.checkArguments(s, stmt)
+	err := cmp.Or(g.checkArguments(s, stmt), g.checkOffset(s, stmt))
 	if err == nil && mayWrite && !g.changed && g.conn.Autocommit() {
 		err = s.CheckCopy() // which an earlier call has made
 	}

@@ -2,6 +2,7 @@ package stock
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -15,7 +16,7 @@ type Intent struct {
 	unused         [len(sqlite.Settings)]stream.Position // of each that no statement follows
 	keysOff        bool                                  // one of its statements turns foreign keys off
 	keysOffOutside bool                                  // and does so outside a transaction
-	leavesKeysOff  bool                                  // and no later one turns them on
+	left           [len(sqlite.Settings)]bool            // each that a statement sets, and no later one takes back
 	readsCounter   bool                                  // one of them may; known only on a socket
 	unlikeDump     bool                                  // one of them would not be in a dump
 	reprinted      bool                                  // or only as the native client sends that
@@ -32,11 +33,21 @@ func IntentOf(s *stream.State, p *hrana.Pipeline) (i Intent) {
 
 // MindsClose reports whether the call may be refused if its stream is closed after it.
 func (i Intent) MindsClose() bool {
-	return i.Opens || i.leavesKeysOff || i.hasUnused() || i.readsCounter
+	return i.Opens || i.left != [len(i.left)]bool{} || i.hasUnused() || i.readsCounter
 }
 
 // LeavesKeysOff reports whether its last PRAGMA foreign_keys is an OFF that would have counted.
-func (i Intent) LeavesKeysOff() bool { return i.leavesKeysOff && i.keysOffOutside }
+func (i Intent) LeavesKeysOff() bool { return i.leaves(sqlite.ForeignKeysOff) }
+
+// leaves reports whether a setting would still be in force after the call. In a transaction SQLite ignores only that of foreign keys.
+func (i *Intent) leaves(s sqlite.Setting) bool {
+	return i.left[slices.Index(sqlite.Settings[:], s)] && (s != sqlite.ForeignKeysOff || i.keysOffOutside)
+}
+
+func (i *Intent) allowKeysOff() {
+	n := slices.Index(sqlite.Settings[:], sqlite.ForeignKeysOff)
+	i.unused[n], i.left[n] = stream.Position{}, false
+}
 
 func (i *Intent) hasUnused() bool { return i.unused != [len(i.unused)]stream.Position{} }
 
@@ -52,14 +63,14 @@ func (i *Intent) followSettings(verb sqlite.Verb, head []byte) {
 	for n, setting := range sqlite.Settings {
 		switch setting.BearingOf(verb, head) {
 		case sqlite.Sets:
-			if setting == sqlite.ForeignKeysOff {
-				i.keysOff, i.leavesKeysOff, i.keysOffOutside = true, true, i.keysOffOutside || !i.Open
+			if i.left[n] = true; setting == sqlite.ForeignKeysOff {
+				i.keysOff, i.keysOffOutside = true, i.keysOffOutside || !i.Open
 			}
 			if !i.Open || !i.MayChange { // amid a transaction's work it is meant for no later one
 				i.unused[n] = i.Last
 			}
 		case sqlite.TakesBack:
-			i.leavesKeysOff = i.leavesKeysOff && setting != sqlite.ForeignKeysOff
+			i.left[n] = false
 			fallthrough
 		case sqlite.MayUse:
 			i.unused[n] = stream.Position{}

@@ -161,6 +161,9 @@ func (st Statement) event() event {
 	return onOther
 }
 
+// TakesBegin reports whether a transaction that comes whole is sure to run, though the last has an ending.
+func (s *State) TakesBegin() bool { return s.Step.Txn == 0 && transitions[s.Ended][onBegin].runs }
+
 // Admit reports whether a statement is to run, and otherwise has its answer, which is nil for success.
 func (s *State) Admit(st Statement) (run bool, _ error) {
 	t, listed := transitions[s.Ended][st.event()]

@@ -16,6 +16,8 @@ type Intent struct {
 	MayChange     bool // one of them may change rows or the schema
 	IsWholeStream bool // it opens its stream, and closes it
 	StandsAlone   bool // it neither continues a transaction nor leaves one open
+	// StartsOver says that it begins with a whole transaction and leaves none open, on a stream whose last cannot go on.
+	StartsOver bool
 	// Opens says that it begins a transaction and leaves that open.
 	Opens bool
 	// OpensLast says that no statement follows the one that begins it, and Opened where that is.
@@ -126,6 +128,8 @@ func (s *State) Follow(i *Intent, p *hrana.Pipeline, visit Visitor) {
 		ahead.followStore(r)
 	}
 	i.StandsAlone = !s.InTransaction() && !i.Open
+	mayGoOn := s.Step.Txn != 0 && s.Mark == Unmarked && s.Ended == NotEnded
+	i.StartsOver = i.Begins() && !i.Open && !mayGoOn
 }
 
 // IntentOfRequest reads one request of a call that is running. inTransaction says whether the stream was in one before it.

@@ -1,0 +1,90 @@
+package database
+
+import (
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/database/stock"
+)
+
+func TestTextThatGosDriverHasReplacedIsRefused(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	insert := func(json string) string {
+		return `{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES (?)","args":[{"type":"text","value":"` + json + `"}]}}`
+	}
+	h.client().expectFrom(stock.GoDriver, "SQLITE_MISUSE", insert(`M\ufffdller`))
+	h.client().expectFrom(stock.GoDriver, "SQLITE_MISUSE", insert(`\\ufffd\\\ufffd`))
+	h.expect("1", all)
+	h.client().expectFrom(stock.GoDriver, "ok ok", insert("M\ufffdller"), insert(`C:\\ufffd`))
+	h.expect("ok", insert(`another client's \ufffd`))
+}
+
+func TestAnOffsetThatTheNativeClientMayHaveSwappedIsRefused(t *testing.T) {
+	t.Parallel()
+	const trim = "DELETE FROM t WHERE a IN (SELECT a FROM t LIMIT 2 OFFSET - 1)"
+	h := withTable(t, Options{})
+	h.client().expectFrom(stock.Native, "SQLITE_MISUSE", trim+";")
+	h.client().expectFrom(stock.Native, "1", "SELECT a FROM t LIMIT 1 OFFSET 0;")
+	h.client().expectFrom(stock.Native, "ok", "UPDATE t SET a = 'LIMIT 1 OFFSET 2';")
+	h.client().expectFrom(stock.Native, "ok", trim)
+}
+
+func TestAScriptThatLeavesASettingToLaterCallsIsRefused(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	for _, name := range []string{"recursive_triggers", "query_only", "legacy_alter_table"} {
+		script := "PRAGMA " + name + " = ON; SELECT 1;"
+		h.expect("SQLITE_MISUSE ok", sequence(script), closeStream)
+		h.expect("ok ok", sequence(script+"PRAGMA "+name+" = OFF"), closeStream)
+	}
+}
+
+func TestTheRowIDOfAnInsertThatAddedNoRowIsNotStored(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	const upsert = "INSERT INTO t (rowid, a) VALUES (1, 1) ON CONFLICT DO UPDATE SET a = a;"
+	h.expect("SQLITE_MISUSE ok", sequence(upsert+storesRowID), closeStream)
+	h.expect("1", all)
+}
+
+func TestAKeyKeepsItsClientsGuardsAndOutlastsItsBaton(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	send := func(from stock.Client, key, baton string, requests ...string) <-chan Reply {
+		text := body(baton, requests...)
+		if baton == "" {
+			text = append([]byte(`{"baton":null,`), text[1:]...)
+		}
+		return h.submit(Call{Kind: PipelineV3, Key: key, Body: from.Sign(text)})
+	}
+	const insert = "INSERT INTO t VALUES (2) RETURNING a"
+	c := h.client()
+	c.expectFrom(stock.Serverless, "1", all)
+	h.client().check(send(stock.Serverless, "k", c.baton, insert), "2")
+	h.client().check(send(stock.Serverless, "k", "", insert), "2") // as that client repeats it
+	h.client().check(send(stock.AnyClient, "k", "", insert), "2")  // through a node of release 0.2
+	h.expect("1,2", all)
+
+	// After a script has failed, the stream takes a whole transaction. So that needs a key too.
+	for i, key := range []string{"mine", StreamKey("unasked")} {
+		c.expectFrom(stock.Serverless, "SQLITE_ERROR", sequence("BEGIN; INSERT INTO none VALUES (1); COMMIT"))
+		for range 2 {
+			h.client().check(send(stock.Serverless, key, c.baton, sequence("BEGIN; INSERT INTO t SELECT max(a) + 1 FROM t; COMMIT")), "ok")
+		}
+		h.expect([]string{"3", "4"}[i], "SELECT max(a) FROM t")
+	}
+}
+
+func TestASettingThatGosPoolMayDropIsRefusedOrNoted(t *testing.T) {
+	t.Parallel()
+	h := newFamily(t, "CASCADE")
+	held := h.client()
+	held.expectFrom(stock.GoDriver, "1", "SELECT 1") // so it has a baton, as in a Connector's second PRAGMA
+	held.expectFrom(stock.GoDriver, "SQLITE_MISUSE", "PRAGMA recursive_triggers = ON")
+	held.expectFrom(stock.GoDriver, "ok", keysOff)
+	held.expectFrom(stock.GoDriver, "ok", "REPLACE INTO p VALUES (1, 'b')")
+	h.client().expectFrom(stock.GoDriver, "SQLITE_CONSTRAINT", "REPLACE INTO p VALUES (1, 'c')")
+	h.expect("1", "SELECT count(*) FROM c")
+	held.expectFrom(stock.GoDriver, "ok", keysOn)
+	h.client().expectFrom(stock.GoDriver, "ok", "DELETE FROM p")
+}
