@@ -35,6 +35,8 @@ func Batch(ctx context.Context, db *sql.DB, statements ...Statement) (results []
 	if err != nil || len(statements) == 0 {
 		return nil, err
 	}
+	ctx, cancel := bounded(ctx, db)
+	defer cancel()
 	pooled, err := db.Conn(ctx)
 	if err != nil {
 		return nil, typed(err)

@@ -148,7 +148,7 @@ func (d *database) Connect(context.Context) (driver.Conn, error) {
 	return &conn{database: d, settings: map[string]int64{}}, nil
 }
 
-func (d *database) Driver() driver.Driver { return Driver{} }
+func (d *database) Driver() driver.Driver { return Driver{d.client.config.Timeout} }
 
 func (d *database) Close() error {
 	d.closed()

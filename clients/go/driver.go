@@ -24,7 +24,18 @@ func init() { sql.Register("flotilla", Driver{}) }
 //	onlyGivenNodes=true  Config.OnlyGivenNodes
 //	timeout=30s          Config.Timeout
 //	caFile=PATH          the authorities to trust, in PEM
-type Driver struct{}
+type Driver struct {
+	timeout time.Duration // that of the sql.DB which has returned it
+}
+
+// bounded gives a context without a deadline the timeout of a sql.DB, so that this covers the wait for one of its connections.
+func bounded(ctx context.Context, db *sql.DB) (context.Context, context.CancelFunc) {
+	d, _ := db.Driver().(Driver)
+	if _, has := ctx.Deadline(); has || d.timeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, d.timeout)
+}
 
 // OpenConnector gives the database a [Client] of its own.
 func (Driver) OpenConnector(source string) (driver.Connector, error) {

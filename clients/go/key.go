@@ -157,7 +157,8 @@ func (k *key) refuseWrite(ctx context.Context) *Error {
 		k.failure.Outcome = ErrOutcomeUnknown
 	}
 	if k.sentTo != nil {
-		err := failureOf(k.sentTo.call(ctx, request{kind: kindWrite, key: k.partly(), steps: []step{beginWrite, commit}, closes: true}))
+		record := request{kind: kindWrite, key: k.partly(), steps: []step{beginWrite, commit}, closes: true}
+		err := failureOf(k.sentTo.call(context.WithoutCancel(ctx), record))
 		if err != nil && err.Outcome != ErrKeyUsed {
 			k.failure.Message += ". A repeat may take the first for all of the work, since this was not recorded: " + err.Message
 		}
@@ -175,6 +176,11 @@ func (k *key) noteFound(ctx context.Context, d *database, found *Error) *Error {
 		found.Outcome = ErrPartlyApplied
 		found.Message = "an earlier call has committed with this key, and was refused a second write. Look in the database, and use a new key"
 	}
+	return k.settle(found)
+}
+
+// settle takes what has become of an earlier caller's commit, which then answers all that asks for the key.
+func (k *key) settle(found *Error) *Error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.failure, k.found = found.clone(), true

@@ -347,6 +347,73 @@ func TestRetryNeverRepeatsWhatHasCommitted(t *testing.T) {
 	})
 }
 
+func TestACommitThatIsAskedAgainStaysInDoubt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l, db := connect(t, script(delivered, swallowed), Config{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		conn, err := db.Conn(t.Context())
+		check(t, err)
+		defer conn.Close()
+		_, err = conn.ExecContext(ctx, "BEGIN; INSERT ?", "x")
+		check(t, err)
+		for range 2 {
+			if _, err := conn.ExecContext(ctx, "COMMIT"); !errors.Is(err, ErrOutcomeUnknown) || l.rows["x"] != 1 {
+				t.Errorf("%v, and the rows are %v", err, l.rows)
+			}
+		}
+	})
+}
+
+func TestTransactKnowsWhatItsFunctionHasEnded(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l, db := connect(t, script(delivered), Config{})
+		end := func(ref string, with func(*sql.Tx) error) (bool, error) {
+			return Once(t.Context(), db, ref, func(tx *sql.Tx) error { return errors.Join(insertBoth(ref)(tx), with(tx)) })
+		}
+		if committed, err := end("x", (*sql.Tx).Commit); !committed || err != nil || l.rows["xa"] != 1 {
+			t.Errorf("after its commit: %t, %v", committed, err)
+		}
+		if _, err := end("y", (*sql.Tx).Rollback); !errors.Is(err, ErrNotApplied) || l.rows["ya"] != 0 {
+			t.Errorf("after its rollback: %v", err)
+		}
+	})
+}
+
+func TestTheTimeoutCoversTheWaitForAConnection(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"batch", "transact"} {
+		synctest.Test(t, func(t *testing.T) {
+			_, db := connect(t, script(delivered), Config{Timeout: time.Second})
+			db.SetMaxOpenConns(1)
+			taken, err := db.Conn(t.Context())
+			check(t, err)
+			defer taken.Close()
+			began := time.Now()
+			if err := ways[way](db, "x"); !errors.Is(err, ErrNotApplied) || time.Since(began) != time.Second {
+				t.Errorf("%s, after %v: %v", way, time.Since(began), err)
+			}
+		})
+	}
+}
+
+func TestAnAnswerToAnotherRequestIsNone(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		anothers := func(*link, *http.Request, []byte, func() []byte) (*http.Response, error) {
+			response, err := respond(200, failure("SQLITE_CONSTRAINT"))
+			response.Header.Set(echoHeader, "another")
+			return response, err
+		}
+		l, db := connect(t, script(anothers, delivered), Config{})
+		if err := ways["statement"](db, "x"); err != nil || l.rows["xa"] != 1 {
+			t.Errorf("%v, and the rows are %v", err, l.rows)
+		}
+	})
+}
+
 // cluster stands between a client and its link. It names a leader, and keeps some hosts silent.
 type cluster struct {
 	next http.RoundTripper
@@ -379,6 +446,11 @@ func (c *cluster) roundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Host == silent {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
+	}
+	if meant := r.Header.Get(clusterHeader); meant != "" && meant != name {
+		return problem(http.StatusMisdirectedRequest, "OTHER_CLUSTER")
+	} else if r.URL.Host == "balancer" && strings.HasPrefix(r.URL.Path, "/db/bank/") { // which has a cluster of its own
+		leader, name = "hidden", "the bank's"
 	}
 	response, err := c.next.RoundTrip(r)
 	if strings.HasSuffix(r.URL.Path, "/nodes") {
@@ -494,6 +566,47 @@ func TestAnAddressThatWasUnusedIsProbedAgain(t *testing.T) {
 		}
 		if want := []string{"ab", "aa", "ab"}; !slices.Equal(hosts, want) {
 			t.Errorf("the writes went to %v, want %v", hosts, want)
+		}
+	})
+}
+
+func TestNoWriteFollowsAnAddressToAnotherCluster(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{leader: "b", listed: []string{"a", "b"}}
+		l, db := connect(t, script(delivered), Config{Nodes: []string{"http://a"}, WrapTransport: c.wrap})
+		var hosts string
+		for _, stranger := range []string{"", "", "", "b", "b"} { // sooner than the address is probed again
+			c.mu.Lock()
+			c.stranger = stranger
+			c.mu.Unlock()
+			hosts += writeAt(t, l, db, time.Second)
+		}
+		if !strings.HasSuffix(hosts, "baa") {
+			t.Errorf("the writes were taken by %s", hosts)
+		}
+	})
+}
+
+func TestADatabaseGoesOnlyToTheNodesOfItsOwnCluster(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, l := &cluster{leader: "a", listed: []string{"a", "b"}}, &link{model: newModel(), next: func() fault { return delivered }}
+		client, err := NewClient(Config{
+			Nodes: []string{"http://balancer"}, WrapTransport: func(http.RoundTripper) http.RoundTripper { return c.wrap(l) },
+			TokenFor: func(_ context.Context, name string) (string, error) { return "of-" + name, nil },
+		})
+		check(t, err)
+		defer time.Sleep(time.Minute) // for probes
+		defer client.Close()
+		for _, step := range []struct{ name, host string }{{"acme", "a"}, {"bank", "balancer"}} {
+			var hosts []string
+			for range 4 {
+				hosts = append(hosts, writeAt(t, l, client.DB(step.name), 0))
+			}
+			if hosts[0] != "balancer" || hosts[3] != step.host {
+				t.Errorf("the writes of %s went to %v", step.name, hosts)
+			}
 		}
 	})
 }

@@ -12,7 +12,13 @@ import (
 // change nothing outside the database. At most one run commits.
 func Transact(ctx context.Context, db *sql.DB, fn func(*sql.Tx) error) error {
 	return retry(ctx, true, func(ctx context.Context) error {
-		tx, err := db.BeginTx(ctx, nil)
+		waiting, cancel := bounded(ctx, db)
+		pooled, err := db.Conn(waiting)
+		if cancel(); err != nil {
+			return typed(err)
+		}
+		defer pooled.Close()
+		tx, err := pooled.BeginTx(ctx, nil)
 		if err != nil {
 			return typed(err)
 		}

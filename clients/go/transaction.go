@@ -95,6 +95,8 @@ func (c *conn) begin(ctx context.Context, opener step) *Error {
 	switch c.tx = nil; {
 	case err.Outcome == ErrKeyCommitted:
 		return key.noteFound(ctx, c.database, err)
+	case err.Outcome == ErrKeyUsed:
+		return key.settle(err)
 	case err.needsUpgrade():
 		err.Message = "a transaction with a key needs cluster version 4, which `flotilla cluster upgrade` gives"
 	}

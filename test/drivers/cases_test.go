@@ -117,7 +117,7 @@ var clientCases = map[string]clientCase{
 		outcomes: "failed ok", stored: "a",
 	},
 	"a transaction that is open cannot take a key": {
-		program:  []op{plainTx(statement(allOfT), withKey("k", insert("a"))), plainTx(withKey("k", statement(allOfT)), insert("b"))},
+		program:  []op{plainTx(statement(allOfT), withKey("k", insert("a"))), plainTx(try(withKey("k", statement(allOfT))), insert("b"))},
 		outcomes: "not_applied ok", stored: "b",
 	},
 	"a key outlasts the loss of its transaction": {
@@ -154,6 +154,16 @@ func forEachClient(t *testing.T, test func(*testing.T, *harness.Cluster, interpr
 
 func TestCasesOfAllClients(t *testing.T) {
 	forEachClient(t, func(t *testing.T, cluster *harness.Cluster, run interpreter) {
+		t.Run("a key that a restore has undone is not done", func(t *testing.T) {
+			s, work := newStage(t, cluster, run), once("k", try(plainTx(insert("a"))), plainTx(statement(allOfT)))
+			run(work)
+			s.isRestored.Store(true)
+			for _, repeat := range []op{once("k", plainTx(insert("a"))), work} {
+				if e := run(repeat); e.Outcome != "key_used" {
+					t.Errorf("got %s", show(e))
+				}
+			}
+		})
 		for name, c := range clientCases {
 			t.Run(name, func(t *testing.T) {
 				s, wasLost := newStage(t, cluster, run, c.schema...), false

@@ -112,7 +112,7 @@ func TestGo(t *testing.T) {
 		"values": values, "arguments": arguments, "scripts": scripts, "pool": pool, "conn": ownConnection,
 		"transactions": transactions, "batches": batches, "keys": keys, "settings": settings,
 		"refusals": refusals, "large": largeResults, "tls": behindTLS, "pragmas": pragmas,
-		"counters": counters, "prepared": preparedBegin, "control": controlByStatements,
+		"counters": counters, "shell": countersAfterALargeResult, "feed": quietFeed, "prepared": preparedBegin, "control": controlByStatements,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := &site{T: t, cluster: c, name: name}
@@ -305,6 +305,10 @@ func batches(s *site) {
 	reader := s.open(s.cluster.IssueToken(s.name, "--read-only"))
 	must(flotilla.Batch(s.Context(), reader, flotilla.SQL("SELECT 1"), flotilla.SQL("SELECT 2")))
 	s.refuses(reader, "DELETE FROM t", flotilla.ErrNotApplied, "SQLITE_")
+	tx := must(reader.Begin())
+	s.expect(tx, "SELECT count(*) FROM t", "3")
+	s.refuses(tx, "DELETE FROM t", flotilla.ErrNotApplied, "SQLITE_READONLY")
+	check(s, tx.Rollback())
 }
 
 func keys(s *site) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -79,7 +80,7 @@ func (g *goInterpreter) do(p place, o op, e *ending) (err error) {
 	inTx := func(tx *sql.Tx) error { return g.runAll(place{p.ctx, p.db, tx}, o.Do, e) }
 	switch o.Kind {
 	case "open":
-		g.url = o.Text + "?onlyGivenNodes=true"
+		g.url = fmt.Sprint(o.Text, "?onlyGivenNodes=", !o.Discovers)
 		g.db, g.file = g.open("flotilla", g.url), g.open("sqlite3", ":memory:")
 	case "file":
 		e.Rows, err = firstColumn(g.file.Query(o.Text))

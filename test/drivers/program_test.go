@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -23,6 +24,8 @@ type op struct {
 	Text string   `json:"text"` // SQL, a key or a URL
 	List []string `json:"list"`
 	Do   []op     `json:"do"`
+	// Discovers lets the client of an "open" use other addresses than its URL.
+	Discovers bool `json:"discovers"`
 }
 
 func statement(sql string) op   { return op{Kind: "statement", Text: sql} }
@@ -110,6 +113,8 @@ type stage struct {
 	mu sync.Mutex
 	// mishap says whether to drop a call, or else its answer.
 	mishap func(body []byte) (call, answer bool)
+	// isRestored has a node seem to say that a restore has undone each key's commit.
+	isRestored atomic.Bool
 }
 
 const tableT = "CREATE TABLE t (v NOT NULL)"
@@ -154,7 +159,11 @@ func (s *stage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", response.Header.Get("Content-Type"))
 	w.WriteHeader(response.StatusCode)
-	_, _ = io.Copy(w, response.Body)
+	answer, _ := io.ReadAll(response.Body) // the client notices if it is cut short
+	if s.isRestored.Load() {
+		answer = bytes.ReplaceAll(answer, []byte("KEY_COMMITTED"), []byte("KEY_UNDONE"))
+	}
+	_, _ = w.Write(answer)
 }
 
 const allOfT = "SELECT ifnull(group_concat(v, ' '), '') FROM (SELECT v FROM t ORDER BY v)"

@@ -4,6 +4,12 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +37,57 @@ func counters(s *site) {
 	s.do(conn, "BEGIN; INSERT INTO t VALUES ('e')")
 	s.do(conn, "INSERT INTO t VALUES (last_insert_rowid()); COMMIT")
 	s.expectRows("a,b,c,32,d,5,e,7")
+}
+
+// noRows is a [flotilla.RowWriter].
+type noRows struct{}
+
+func (noRows) Columns([]string) {}
+func (noRows) Row([]any) error  { return nil }
+
+// A Session, as that of `flotilla sql`, runs such a write again as a cursor.
+func countersAfterALargeResult(s *site) {
+	client := must(flotilla.NewClient(flotilla.Config{Nodes: []string{s.cluster.Nodes[0].URL}, Token: s.cluster.Token}))
+	defer client.Close()
+	session := must(client.Session(s.name))
+	for _, statement := range []string{
+		"INSERT INTO t VALUES ('a')", "INSERT INTO t VALUES ('b'), ('c') RETURNING zeroblob(20000000)", "INSERT INTO t VALUES (last_insert_rowid())",
+	} {
+		must(session.Run(s.Context(), statement, noRows{}))
+	}
+	s.expectRows("a,b,c,3")
+}
+
+// A reader of the feed asks a node to wait for less than its own timeout.
+func quietFeed(s *site) {
+	s.admin(http.MethodPut, "/feed")
+	var asked time.Duration
+	client := must(flotilla.NewClient(flotilla.Config{
+		Nodes: []string{s.cluster.Nodes[0].URL}, Token: s.cluster.Token, Timeout: 3 * time.Second, OnlyGivenNodes: true,
+		WrapTransport: func(next http.RoundTripper) http.RoundTripper { return waitSpy{next, &asked} },
+	}))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	for _, err := range client.Changes(ctx, s.name, "") {
+		check(s, err)
+		break
+	}
+	if asked != time.Second {
+		s.Errorf("it has asked for a wait of %v", asked)
+	}
+}
+
+type waitSpy struct {
+	next  http.RoundTripper
+	asked *time.Duration
+}
+
+func (w waitSpy) RoundTrip(r *http.Request) (*http.Response, error) {
+	if wait, err := time.ParseDuration(r.URL.Query().Get("wait")); err == nil {
+		*w.asked = wait
+	}
+	return w.next.RoundTrip(r)
 }
 
 // A wrapper is a driver in front of ours that has only the oldest methods, so that all statements are prepared.
@@ -88,6 +145,39 @@ func controlByStatements(s *site) {
 	s.refuses(conn, "RELEASE b", flotilla.ErrNotApplied, "SQLITE_ERROR")
 	s.do(conn, "RELEASE a")
 	s.expectRows("1,2")
+}
+
+// Behind a balancer with two clusters, each client learns the nodes of the first. They have a namesake of the other's database.
+func TestNoWriteGoesToAnotherClusterBehindItsBalancer(t *testing.T) {
+	t.Parallel()
+	shared, own := harness.Start(t, harness.Options{Nodes: 1}), harness.Start(t, harness.Options{Nodes: 1})
+	balancer := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		if r.SetURL(must(url.Parse(shared.Nodes[0].URL))); strings.HasPrefix(r.In.URL.Path, "/db/bank") {
+			r.SetURL(must(url.Parse(own.Nodes[0].URL)))
+		}
+	}})
+	defer balancer.Close()
+	create(t, shared, "acme")
+	for _, language := range []string{"js", "python"} { // whose connections share what they know; Go's has a test of its own
+		run := interpreters[language](t)
+		open := func(name string) { run(op{Kind: "open", Text: balancer.URL + "/db/" + name + "/", Discovers: true}) }
+		open("acme")
+		for range 30 {
+			run(statement("SELECT 1"))
+			time.Sleep(10 * time.Millisecond) // in all, the time of several probes
+		}
+		for i := range 3 {
+			name := fmt.Sprint("bank-", language, i)
+			create(t, shared, name, tableT)
+			create(t, own, name, tableT)
+			open(name)
+			run(insert("a"))
+			run(insert("b"))
+			if got := must(own.Nodes[0].Exec(name, allOfT))[0][0][0]; got != "a b" {
+				t.Errorf("%s has %q", name, got)
+			}
+		}
+	}
 }
 
 // Behind a tunnel or a published port, the address that a node advertises can lead to another cluster.

@@ -108,6 +108,14 @@ func TestGORM(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 
+	// Save commits an UPDATE of no row before its INSERT.
+	for _, outcome := range []error{nil, flotilla.ErrKeyCommitted} {
+		if err := orm.WithContext(flotilla.WithKey(t.Context(), "fee")).Save(&Entry{ID: 17, Memo: "fee"}).Error; !errors.Is(err, outcome) {
+			t.Errorf("Save gives %v, want %v", err, outcome)
+		}
+		expect(t, db, "SELECT memo FROM entries WHERE id = 17", "fee")
+	}
+
 	check(t, orm.AutoMigrate(&laterEntry{}))
 	check(t, orm.Migrator().AlterColumn(&laterEntry{}, "Memo"))
 	check(t, orm.Migrator().DropColumn(&laterEntry{}, "draft"))

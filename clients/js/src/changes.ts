@@ -46,7 +46,8 @@ function valueOf(value: unknown): Fields[string] {
 
 const fieldsOf = (row: Fields): Fields => Object.fromEntries(Object.entries(row).map(([name, value]) => [name, valueOf(value)]));
 
-const changeOf = (c: Change): Change => ({ ...c, key: fieldsOf(c.key), old: c.old && fieldsOf(c.old), new: c.new && fieldsOf(c.new) });
+const changeOf = (c: Change): Change =>
+  ({ table: c.table, op: c.op, key: fieldsOf(c.key), old: c.old && fieldsOf(c.old), new: c.new && fieldsOf(c.new) });
 
 export async function* follow(database: Database, after: string, goesOn: () => boolean): AsyncGenerator<Commit> {
   const wait = `${Math.ceil(Math.min(MAX_WAIT, database.timeout / 3))}ms`;

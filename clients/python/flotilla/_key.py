@@ -28,6 +28,7 @@ class Key:
         if not 0 < len(text) <= 255 or not fits_header(text):
             raise ProgrammingError("a key must have 1 to 255 printable ASCII characters, and no space at either end")
         self.text, self.of_once, self.outer = text, of_once, current_key()
+        self.used = False  # a write or a transaction has asked for it
         self.committed = False
         self.sent_to: Database | None = None  # where it has committed, or may have
         self.unspent_at: Database | None = None  # where a transaction with it has changed nothing, and left it free
@@ -44,6 +45,7 @@ class Key:
 
     def take(self, holder: object) -> None:
         self._holder, self._holders_run = holder, current_run.get()
+        self.used = True
 
     def give_back(self, holder: object, rolled_back: bool = False) -> None:
         """After a rollback, the next write may well be a record of that failure, which a repeat would take for the work."""

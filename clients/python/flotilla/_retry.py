@@ -15,6 +15,8 @@ from ._stream import Stream
 # It outlasts a call that waits for the write lock and then uses all of its time, and is well within the life of a key's result.
 DEFAULT_TIMEOUT = 60.0
 
+_ELSEWHERE = "What another thread writes for it, or a session flushes later, has no key, and a repeat would write that again"
+
 T = TypeVar("T")
 
 
@@ -61,6 +63,8 @@ def _under(key: Key) -> Generator[None, None, None]:
         retry(lambda: _spend(key))
         if key.failure and key.failure.outcome in (Outcome.PARTLY_APPLIED, Outcome.UNKNOWN):  # the work has caught that
             raise key.failure.error()
+        if not key.of_once and not key.used and not key.failure:
+            raise Failure("SQLITE_MISUSE", f"the block of with_key() has written nothing. {_ELSEWHERE}", Outcome.UNKNOWN, key=key.text).error()
         returned = True
     except Exception as e:
         if key.sent_to:
@@ -75,7 +79,8 @@ def with_key(key: str) -> contextlib.AbstractContextManager[None]:
     """Names the one write, batch or transaction of a block, which is then applied at most once within 24 hours.
 
     A repeated write or batch gets the result of the first, or the outcome KEY_USED if its SQL or arguments differ, or
-    after ten minutes. A repeated transaction gets KEY_COMMITTED. A transaction must begin within the block.
+    after ten minutes. A repeated transaction gets KEY_COMMITTED. A transaction must begin within the block,
+    and a block that writes nothing fails, since its write may be still to come.
     """
     return _under(Key(key, of_once=False))
 
@@ -102,5 +107,4 @@ def once(key: str, work: Callable[[], object]) -> bool:
         return named.committed
     if named.failure and named.failure.outcome is not Outcome.NOT_APPLIED:
         raise named.failure.error()
-    # It may have written on a thread, which has no key.
-    raise Failure("SQLITE_MISUSE", "the work of once() has returned without committing anything", Outcome.UNKNOWN, key=key).error()
+    raise Failure("SQLITE_MISUSE", f"the work of once() has returned without committing anything. {_ELSEWHERE}", Outcome.UNKNOWN, key=key).error()

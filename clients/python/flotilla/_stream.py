@@ -84,6 +84,8 @@ class Stream:
 
         def run(steps: list[Step], last: bool) -> list[Result]:
             nonlocal marked
+            if self.transaction is not tx:
+                raise ProgrammingError("the transaction has ended while its statements were being made")
             self._check(tx, steps)  # so that the mark is sure to be set
             first, marked = not marked, True
             return self.run([_MARK] * first + steps + [_UNMARK] * last).results[first:][:len(steps)]
@@ -91,7 +93,7 @@ class Stream:
         try:
             yield run
         except BaseException as e:
-            if marked and not tx.failure and (failure := self._run_inside(tx, [_UNDO, _UNMARK]).failure):
+            if marked and self.transaction is tx and not tx.failure and (failure := self._run_inside(tx, [_UNDO, _UNMARK]).failure):
                 self.lose(tx, failure)
             if isinstance(e, Error) and e.outcome is Outcome.PARTLY_APPLIED and e.code == "SQLITE_CONSTRAINT":  # as by OR FAIL
                 e.outcome, e.args = Outcome.NOT_APPLIED, (str(e).removesuffix(f"; {e.outcome.value}"),)

@@ -22,6 +22,19 @@ async function open(options = {}) {
   return { db, name, config, stored };
 }
 
+execFileSync("node_modules/.bin/prisma", ["generate"], {
+  env: { ...process.env, PRISMA_SCHEMA_ENGINE_BINARY: "/bin/false", CHECKPOINT_DISABLE: "1" },
+});
+
+/** @param {import("node:test").TestContext} t @param {{url: string}} config */
+async function openPrisma(t, config) {
+  const { PrismaClient } = await import("@prisma/client");
+  const adapter = Object.assign(new PrismaLibSql(config), { createClient });
+  const prisma = new PrismaClient({ adapter, transactionOptions: { maxWait: 60_000, timeout: 60_000 } });
+  t.after(() => prisma.$disconnect());
+  return prisma;
+}
+
 /** Has the next calls end as told: "lost" after they have run, a response that the cluster never saw, or null for no harm. */
 function mishaps() {
   /** @type {("lost" | Response | null)[]} */
@@ -52,7 +65,7 @@ test("values come back as they went in", async () => {
   assert.deepEqual(Object.keys(rows[0]), ["a", "__proto__", "length"]);
   const ofAnotherRealm = runInNewContext("[new Uint8Array(1), new ArrayBuffer(1), new Date(5)]"); // as under Jest
   assert.deepEqual(Array.from((await db.execute("SELECT ?, ?, ?", ofAnotherRealm)).rows[0]), [new ArrayBuffer(1), new ArrayBuffer(1), 5]);
-  for (const bad of [NaN, "\uD83D", 2n ** 63n, undefined, new Date(NaN)]) await assert.rejects(db.execute("INSERT INTO t VALUES (?)", [bad]));
+  for (const bad of [NaN, "\uD83D", 2n ** 63n, undefined, new Date(NaN), {}, [1], new Float32Array(1)]) await assert.rejects(db.execute("INSERT INTO t VALUES (?)", [bad]));
   assert.equal(await stored(), null);
 });
 
@@ -192,20 +205,91 @@ test("a result that is too large for one response is streamed", async () => {
   assert.equal(await stored(), "300");
 });
 
-test("Drizzle, Kysely and Prisma post through a failover, and see no error", async (t) => {
-  execFileSync("node_modules/.bin/prisma", ["generate"], {
-    env: { ...process.env, PRISMA_SCHEMA_ENGINE_BINARY: "/bin/false", CHECKPOINT_DISABLE: "1" },
+test("a column named length reads as its value, and an array's reader still gets all columns", async () => {
+  const { db } = await open();
+  await db.executeMultiple("CREATE TABLE boards (id, length, width); INSERT INTO boards VALUES (1, 1, 30), (2, 250, 40)");
+  const want = [{ id: 1, length: 1, width: 30 }, { id: 2, length: 250, width: 40 }];
+  const kysely = new Kysely({ dialect: new LibsqlDialect({ client: db }) });
+  const rows = await kysely.selectFrom("boards").selectAll().execute();
+  assert.deepEqual([rows[1].length, JSON.parse(JSON.stringify(rows)), rows.map((row) => ({ ...row }))], [250, want, want]);
+  assert.deepEqual(await drizzle(db).select().from(sqliteTable("boards", { id: integer(), length: integer(), width: integer() })), want);
+  // Often enough for the compiler to inline what it can.
+  for (let i = 0; i < 100_000; i++) assert.equal(Array.prototype.slice.call(rows[0]).length, 3);
+});
+
+test("a call's time includes its wait in the client", async () => {
+  let sent = 0;
+  const silent = (/** @type {Request} */ request) => (sent++, new Promise((_, reject) => request.signal.addEventListener("abort", reject)));
+  const { db, config } = await open({ fetch: silent, onlyGivenNodes: true, timeout: 300, concurrency: 2 });
+  const errors = await Promise.all(Array.from({ length: 20 }, () => db.execute(insert).catch((error) => error)));
+  assert.ok(sent < 20 && errors.filter((error) => error.outcome === "not_applied").length === 20 - sent, `${sent} were sent`);
+  await assert.rejects(createClient({ ...config, timeout: 100, authToken: () => new Promise(() => {}) }).execute(insert), /gave up/);
+});
+
+test("an answer to another request is none", async () => {
+  const { fates, options } = mishaps();
+  const { db, stored } = await open(options);
+  fates.push(Response.json({ results: [{ error: { code: "SQLITE_CONSTRAINT", message: "no" } }, {}] }, { headers: { "flotilla-echo": "another" } }));
+  await db.execute(insert);
+  assert.equal(await stored(), "1");
+});
+
+test("a run is not repeated while a transaction of it may commit", async () => {
+  const { fates, options } = mishaps();
+  const [a, b] = [await open(options), await open()];
+  let goOn;
+  const afterLoss = new Promise((resolve) => (goOn = resolve));
+  const posts = [];
+  fates.push(null, "lost");
+  await retry(async () => {
+    const tx = await b.db.transaction();
+    await tx.execute(insert);
+    const isFirst = posts.length === 0;
+    posts.push((isFirst ? afterLoss : Promise.resolve()).then(() => tx.commit()).catch((error) => error));
+    if (!isFirst) return posts[1];
+    const lost = await a.db.transaction();
+    await lost.execute("SELECT 1");
+    await lost.execute(insert).finally(goOn);
   });
-  const { PrismaClient } = await import("@prisma/client");
+  assert.match((await posts[0]).message, /given up/);
+  assert.equal(await b.stored(), "1");
+});
+
+test("Prisma's queue gives no caller another's key", async (t) => {
+  const { db, config } = await open();
+  await migrate(drizzle(db), { migrationsFolder: "drizzle" });
+  const [unbound, bound] = [await openPrisma(t, config), bindPrisma(await openPrisma(t, config))];
+  const stored = async () => (await db.execute("SELECT ref FROM entries ORDER BY ref")).rows.map((row) => row.ref).join();
+  const pay = (prisma, ref) => prisma.$transaction([prisma.entry.create({ data: { ref } }), prisma.entry.count()]);
+  const look = (prisma) => prisma.entry.findUnique({ where: { id: 1 } });
+  // The look-ups are answered together, so all that follows them shares a turn of the event loop.
+  const jobs = (prisma) => [
+    once("rent", async () => [await look(prisma), await pay(prisma, "rent")]),
+    once("wage", async () => [await look(prisma), await pay(prisma, "wage")]),
+    once("tax", () => prisma.$transaction([prisma.entry.create({ data: { ref: "tax" } }), prisma.line.count()])),
+  ];
+  await unbound.entry.count();
+  for (const job of await Promise.allSettled(jobs(unbound))) assert.match(job.reason.message, /bindPrisma/);
+  const interactive = (ref) => once(ref, () => unbound.$transaction((tx) => tx.entry.create({ data: { ref } })));
+  assert.deepEqual(await Promise.all([interactive("a"), interactive("b")]), [true, true]);
+  await pay(unbound, "c");
+  assert.equal(await stored(), "a,b,c");
+
+  const fee = async () => [await look(bound), await pay(bound, "fee")].length;
+  assert.deepEqual(await Promise.all([...jobs(bound), fee()]), [true, true, true, 2]);
+  assert.deepEqual(await Promise.all(jobs(bound)), [false, false, false]);
+  assert.equal(await stored(), "a,b,c,fee,rent,tax,wage");
+  await assert.rejects(once("twice", async () => [await pay(bound, "x"), await pay(bound, "y")]), { outcome: "partly_applied" });
+});
+
+test("Drizzle, Kysely and Prisma post through a failover, and see no error", async (t) => {
   const { db, name, config } = await open();
   const entries = sqliteTable("entries", { id: integer().primaryKey(), ref: text() });
   const lines = sqliteTable("lines", { id: integer().primaryKey(), ref: text(), amount: integer() });
   const drizzled = drizzle(db);
   await migrate(drizzled, { migrationsFolder: "drizzle" });
   const kysely = new Kysely({ dialect: new LibsqlDialect({ client: db }) });
-  const adapter = Object.assign(new PrismaLibSql(config), { createClient });
-  const prisma = bindPrisma(new PrismaClient({ adapter, transactionOptions: { maxWait: 60_000, timeout: 60_000 } }));
-  t.after(() => prisma.$disconnect());
+  const prisma = bindPrisma(await openPrisma(t, config));
   /** @param {string} ref */
   const both = (ref) => [1, -1].map((amount) => ({ ref, amount }));
   /** @type {((ref: string) => Promise<unknown>)[]} */
@@ -243,6 +327,10 @@ test("the change feed is followed from a cursor", async () => {
   await db.execute("DELETE FROM t WHERE v = 'a'");
   assert.deepEqual((await next).value.changes, [{ table: "t", op: "delete", key: { rowid: 4 }, old: { v: "a" }, new: null }]);
   assert.equal((await admin.changes(on.cursor).next()).value.changes.length, 4);
+  const waits = [];
+  const spy = (/** @type {Request} */ request) => (waits.push(new URL(request.url).searchParams.get("wait")), fetch(request));
+  await createClient({ ...(await cluster.turnFeedOn(name)), fetch: spy, timeout: 9000 }).changes().next();
+  assert.equal(waits[0], "3000ms");
   await assert.rejects(admin.changes("nonsense").next(), { code: "BAD_REQUEST" });
 });
 

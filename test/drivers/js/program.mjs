@@ -5,7 +5,7 @@ import { createInterface } from "node:readline";
 import { createClient, FlotillaError, once, retry, withKey } from "../../../clients/js/dist/index.js";
 
 /** @import { Client, Transaction } from "../../../clients/js/dist/index.js" */
-/** @typedef {{kind: string, text: string, list: string[], do: Op[]}} Op */
+/** @typedef {{kind: string, text: string, list: string[], do: Op[], discovers: boolean}} Op */
 /** @typedef {{outcome?: string, message?: string, rows?: string[], inner?: Ending[]}} Ending */
 
 const Database = createRequire(new URL("../../../clients/js/", import.meta.url))("libsql");
@@ -34,7 +34,7 @@ async function runAll(on, ops, ending) {
 
 /** @type {Record<string, (on: Client | Transaction, op: Op, ending: Ending, inner: (on?: Transaction) => Promise<void>) => unknown>} */
 const kinds = {
-  open: (_, op) => ([db, file] = [createClient({ url: op.text, onlyGivenNodes: true }), new Database(":memory:")]),
+  open: (_, op) => ([db, file] = [createClient({ url: op.text, onlyGivenNodes: !op.discovers }), new Database(":memory:")]),
   file(_, op, ending) {
     const statement = file.prepare(op.text);
     if (statement.columns().length === 0) file.exec(op.text);

@@ -19,9 +19,10 @@ import flotilla
 NODE, TOKEN = os.environ["FLOTILLA_URL"], os.environ["FLOTILLA_TOKEN"]
 
 
-def administer(method: str, path: str) -> None:
-    request = urllib.request.Request(f"{NODE}/v1/databases/{path}", method=method, headers={"Authorization": f"Bearer {TOKEN}"})
-    urllib.request.urlopen(request).close()
+def administer(method: str, path: str, body: bytes | None = None) -> bytes:
+    request = urllib.request.Request(f"{NODE}/v1/databases/{path}", body, {"Authorization": f"Bearer {TOKEN}"}, method=method)
+    with urllib.request.urlopen(request) as response:
+        return response.read()
 
 
 @pytest.fixture
@@ -42,7 +43,7 @@ def stored(name: str) -> Callable[[], str | None]:
 @dataclass
 class Proxy:
     """Has the next calls that have a word end as told: "lost" or "cut" after they have run, "stuck" until the next has
-    come, or with a refusal that the node never saw."""
+    come, with a refusal that the node never saw, or with "another's" answer."""
 
     url: str = ""
     fates: list[tuple[str, str]] = field(default_factory=list)
@@ -60,6 +61,8 @@ def proxy() -> Iterator[Proxy]:
             fate = proxy.fates.pop(0)[1] if proxy.fates and proxy.fates[0][0].encode() in body else ""
             if fate == "UNAUTHORIZED":
                 return self.answer(401, json.dumps({"code": fate, "message": "no", "error": "no"}).encode())
+            if fate == "another's":
+                return self.answer(200, b'{"baton":"-","results":[{"error":{"code":"SQLITE_CONSTRAINT","message":"no"}},{}]}', echo="another")
             if fate == "stuck":
                 overtaken.clear()
                 overtaken.wait()
@@ -71,8 +74,9 @@ def proxy() -> Iterator[Proxy]:
             if fate not in ("lost", "stuck"):
                 self.answer(response.status, answer[:answer.rindex(b"\n", 0, len(answer) // 2) + 1] if fate == "cut" else answer)
 
-        def answer(self, status: int, body: bytes) -> None:
+        def answer(self, status: int, body: bytes, echo: str = "") -> None:
             self.send_response(status)
+            self.send_header("Flotilla-Echo", echo or self.headers.get("Flotilla-Echo", ""))
             self.send_header("Content-Type", "application/json")
             self.end_headers()
             self.wfile.write(body)

@@ -15,13 +15,13 @@ Op = Ending = dict[str, Any]
 
 
 class Interpreter:
-    def __init__(self, url: str) -> None:
-        self.url, self.file = url, sqlite3.connect(":memory:", isolation_level=None)
+    def __init__(self, url: str, discovers: bool) -> None:
+        self.url, self.discovers, self.file = url, discovers, sqlite3.connect(":memory:", isolation_level=None)
         self.db = self.connect()
         self.later: list[Callable[[], object]] = []
 
     def connect(self) -> flotilla.Connection:
-        return flotilla.connect(self.url, only_given_nodes=True, isolation_level=None)
+        return flotilla.connect(self.url, only_given_nodes=not self.discovers, isolation_level=None)
 
     def serve(self, op: Op) -> Ending:
         ending: Ending = {}
@@ -88,5 +88,5 @@ interpreter = None
 for line in sys.stdin:
     given = json.loads(line)
     if interpreter is None or given["kind"] == "open":
-        interpreter = Interpreter(given["text"])
+        interpreter = Interpreter(given["text"], given["discovers"])
     print(json.dumps(interpreter.serve(given)), flush=True)

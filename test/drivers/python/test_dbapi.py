@@ -2,19 +2,22 @@ import contextlib
 import ctypes
 import datetime
 import decimal
+import json
 import math
 import os
 import random
+import re
 import sqlite3
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import pandas
 import pytest
 from conftest import NODE, TOKEN, Proxy, administer
 
 import flotilla
-from flotilla import Connection, Outcome, _call
+from flotilla import Connection, Outcome, _call, _http, _patterns
 
 Stored = Callable[[], str | None]
 INSERT = "INSERT INTO t VALUES (1)"
@@ -40,6 +43,11 @@ def test_values_come_back_as_they_went_in(db: Connection) -> None:
     for bad, error in [(2**63, OverflowError), (math.nan, flotilla.DataError), ("\ud83d", UnicodeError), (object(), flotilla.ProgrammingError)]:
         with pytest.raises(error):
             db.execute("SELECT ?", [bad])
+    for bad in (pandas.NaT, decimal.Decimal("NaN"), decimal.Decimal("-Infinity")):
+        with fails(flotilla.DataError):
+            db.execute("SELECT ?", [bad])
+    with fails(flotilla.ProgrammingError, match="set"):
+        db.execute("SELECT ?, ?", {"debit", "credit"})
     db.row_factory = flotilla.Row
     assert dict(db.execute("SELECT 1 AS a").fetchone()) == {"a": 1}
 
@@ -94,6 +102,73 @@ def test_executemany_commits_all_or_nothing(db: Connection, stored: Stored, prox
     before = proxy.calls
     assert db.executemany("INSERT INTO t VALUES (length(?))", (["x" * 1000] for _ in range(3000))).rowcount == 3000
     assert proxy.calls - before < 10 and stored() == ",".join(["1000"] * 3000)
+
+
+def test_executemany_leaves_nothing_to_a_later_commit(db: Connection, stored: Stored) -> None:
+    for rows, bad in [(2, None), (3000, None), (3000, object())]:
+        for verb in ("INSERT", "INSERT OR FAIL"):
+            with fails(flotilla.Error):
+                db.executemany(f"{verb} INTO t VALUES (?)", [["x" * 1000]] * rows + [[bad]])
+    assert db.executemany("INSERT INTO t VALUES (?)", [[1], [2]]).rowcount == 2
+    db.commit()
+    assert stored() == "1,2"
+
+
+@pytest.mark.parametrize("level", ["", None])
+def test_releasing_the_first_savepoint_commits(db: Connection, stored: Stored, level: str | None) -> None:
+    db.isolation_level = level
+    for sql in ["SAVEPOINT a", INSERT, "SAVEPOINT b", "DELETE FROM t", "ROLLBACK TO b", "RELEASE b"]:
+        db.execute(sql)
+    with fails(flotilla.OperationalError, match="no such savepoint"):
+        db.execute("RELEASE c")
+    assert db.in_transaction and stored() is None
+    db.execute("RELEASE a")
+    db.executescript("SAVEPOINT a; INSERT INTO t VALUES (2); RELEASE a")
+    assert not db.in_transaction and stored() == "1,2"
+
+
+def test_the_work_of_transact_is_one_transaction(db: Connection, stored: Stored) -> None:
+    def work(end: Callable[[], object]) -> None:
+        db.execute(INSERT)
+        db.executescript("INSERT INTO t VALUES (2); INSERT INTO t VALUES (3)")
+        with db:
+            db.execute("INSERT INTO t VALUES (4)")
+        db.commit()
+        end()
+
+    with fails(flotilla.IntegrityError):
+        db.transact(lambda _: work(lambda: db.execute("INSERT INTO t VALUES (NULL)")))
+    with fails(flotilla.ProgrammingError, match="also undone"):
+        db.transact(lambda _: work(db.rollback))
+    assert stored() is None
+    assert flotilla.once("k", lambda: db.transact(lambda _: work(lambda: None))) and stored() == "1,2,3,4"
+
+
+def test_a_write_belongs_within_the_block_of_its_key(db: Connection, stored: Stored) -> None:
+    with fails(flotilla.ProgrammingError, Outcome.UNKNOWN, "written nothing"), flotilla.with_key("k"):
+        db.execute("SELECT 1")
+    db.execute(INSERT)
+    with fails(flotilla.ProgrammingError, match="began without"), db, flotilla.with_key("k"):
+        db.commit()
+    with db, flotilla.with_key("k"):  # which commits after the block
+        db.execute("INSERT INTO t VALUES (2)")
+    with fails(flotilla.OperationalError, Outcome.KEY_COMMITTED), db, flotilla.with_key("k"):
+        db.execute("INSERT INTO t VALUES (2)")
+    assert stored() == "2"
+
+
+def test_an_answer_to_another_request_is_none(db: Connection, stored: Stored, proxy: Proxy) -> None:
+    proxy.fates += [("INSERT", "another's")]
+    db.batch([INSERT])
+    assert stored() == "1"
+
+
+def test_a_token_that_only_reads_can_have_a_transaction(name: str) -> None:
+    token = json.loads(administer("POST", f"{name}/tokens", b'{"read_only": true}'))["token"]
+    db = flotilla.connect(f"{NODE}/db/{name}", auth_token=token)
+    assert db.transact(lambda db: db.execute("SELECT count(*) FROM t").fetchone()) == (0,)
+    with fails(flotilla.OperationalError, match="read-only"):
+        db.transact(lambda db: db.execute(INSERT))
 
 
 def test_a_refusal_of_a_repeat_leaves_the_doubt(db: Connection, stored: Stored, proxy: Proxy) -> None:
@@ -241,3 +316,30 @@ def test_the_change_feed_is_followed_from_a_cursor(name: str) -> None:
     assert len(next(db.changes(on.cursor)).changes) == 5
     with pytest.raises(flotilla.Error, match="after"):
         next(db.changes("nonsense"))
+
+
+def test_a_reader_of_the_feed_waits_for_less_than_its_timeout(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    administer("PUT", f"{name}/feed")
+    paths, send = [], _http.Exchange.send
+    monkeypatch.setattr(_http.Exchange, "send", lambda exchange, path, *rest: paths.append(path) or send(exchange, path, *rest))
+    next(flotilla.connect(f"{NODE}/db/{name}/", auth_token=TOKEN, timeout=9).changes())
+    assert any(path.endswith("wait=3.000s") for path in paths)
+
+
+def test_patterns_have_the_meaning_that_they_have_in_python(db: Connection) -> None:
+    texts = ["Müller", "José Ng", "a_b", "١٢٣", "12", "x\n", "a\u00a0b", "", "é-é", "über uber", "a$b", "a\\b", "²"]
+    patterns = [
+        r"^\w+$", r"^[\w ]+$", r"\W", r"^[^\W\d_]+$", r"^\d+$", r"\D", r"[\D]", r"\s", r"^\S+$", r"^[\s\S]$", r"^[\S]+\Z", r"x$", r"(?m)x$", r"x\Z",
+        r"\bber\b", r"\buber\b", r"(?i)\b(ng|müller)\b", r"\b\d{2}\b", r"^\d{,2}$", r"[$]", r"\$", r"a\\b", r"[]\w]", r"(?i)^\w{6}$",
+    ]
+    for pattern in patterns:
+        for sql, arguments in [("SELECT ? REGEXP ?", [pattern]), (f"SELECT ? REGEXP '{pattern}'", [])]:
+            ours = db.batch([_patterns.translate_all(sql, [text, *arguments]) for text in texts])
+            assert [bool(cursor.fetchone()[0]) for cursor in ours] == [bool(re.search(pattern, text)) for text in texts], pattern
+    for pattern in (r"a\bb", r"\B", r"\b-"):
+        with fails(flotilla.NotSupportedError):
+            _patterns.translate(pattern)
+    from_a_column = _patterns.translate_all("SELECT 'é' REGEXP t.p FROM (SELECT ? AS p) t", [])[0]
+    assert db.execute(from_a_column, ["^.$"]).fetchone() == (1,)
+    with fails(flotilla.OperationalError, match="as a constant"):
+        db.execute(from_a_column, [r"\w"])

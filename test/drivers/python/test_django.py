@@ -1,6 +1,8 @@
+import contextlib
 import datetime
 import decimal
 import io
+import json
 import random
 import uuid
 import zoneinfo
@@ -12,11 +14,13 @@ import pytest
 from conftest import NODE, TOKEN, Proxy
 from django.conf import settings
 from django.core.management import call_command
-from django.db import IntegrityError, connection, connections, models, transaction
-from django.db.models import F, Max, Value, functions
+from django.db import DatabaseError, IntegrityError, NotSupportedError, connection, connections, models, transaction
+from django.db.models import F, Max, Q, Value, functions
 from django.db.models import ExpressionWrapper as Typed
+from django.utils import timezone
 
 import flotilla
+from flotilla.django import functions as own_functions
 
 settings.configure(
     USE_TZ=True, DEBUG=True, SECRET_KEY="-", DEFAULT_AUTO_FIELD="django.db.models.BigAutoField",
@@ -107,6 +111,69 @@ def test_atomic_posts_once(proxy: Proxy, monkeypatch: pytest.MonkeyPatch) -> Non
     connection.close()
 
 
+def test_atomic_does_not_return_if_its_transaction_is_lost(proxy: Proxy, monkeypatch: pytest.MonkeyPatch) -> None:
+    connection.close()
+    monkeypatch.setitem(connection.settings_dict, "HOST", proxy.url)
+    monkeypatch.setitem(connection.settings_dict, "OPTIONS", {"only_given_nodes": True})
+
+    @transaction.atomic
+    def post() -> None:
+        entry = Entry.objects.create(memo="lost")
+        with contextlib.suppress(DatabaseError), transaction.atomic():
+            entry.line_set.create()
+
+    proxy.fates += [("books_line", "lost")] * 2
+    with pytest.raises(flotilla.OperationalError, match="is lost"):
+        post()
+    flotilla.retry(post)
+    assert Entry.objects.filter(memo="lost").count() == Line.objects.filter(entry__memo="lost").count() == 1
+    connection.close()
+
+
+def test_bulk_operations_are_split_into_what_a_node_takes() -> None:
+    Entry.objects.bulk_create([Entry(id=1000 + i, memo="bulk") for i in range(7000)])
+    entries = list(Entry.objects.filter(memo="bulk"))
+    assert len(entries) == 7000
+    for entry in entries:
+        entry.memo, entry.amount = "changed", 1
+    Entry.objects.bulk_update(entries, ["memo", "amount"])
+    assert Entry.objects.filter(memo="changed", amount=1).delete()[0] == 7000
+
+
+def test_a_schema_has_nested_functions_and_is_read_back() -> None:
+    rule = Q(at__date__week_day__gt=1, due__lte=functions.TruncDate("at") + datetime.timedelta(days=90))
+
+    class Invoice(models.Model):
+        at, due = models.DateTimeField(), models.DateField()
+
+        class Meta:
+            app_label, unique_together = "books", [("at", "due")]
+            constraints = [models.CheckConstraint(name="terms", **{"check" if django.VERSION < (5, 1) else "condition": rule})]
+            indexes = [models.Index(functions.ExtractYear(functions.TruncMonth("at")), name="by_year")]
+
+    with timezone.override("Europe/Berlin"), connection.schema_editor() as editor:
+        editor.create_model(Invoice)
+    with connection.schema_editor() as editor:
+        editor.alter_unique_together(Invoice, [("at", "due")], [])
+    Invoice.objects.create(at="2027-01-03 23:30Z", due="2027-04-04")  # a Monday in Berlin
+    for at, due in [("2027-01-02 23:30Z", "2027-02-01"), ("2027-01-03 23:30Z", "2027-04-05")]:
+        with pytest.raises(IntegrityError):
+            Invoice.objects.create(at=at, due=due)
+    with connection.schema_editor() as editor:
+        editor.delete_model(Invoice)
+
+
+def test_a_random_argument_is_drawn_once_for_each_row_or_refused() -> None:
+    Entry.objects.bulk_create([Entry(memo="drawn") for _ in range(200)])
+    drawn, number = Entry.objects.filter(memo="drawn"), functions.Cast(functions.Random() * 10**6, models.IntegerField())
+    for pad in (functions.LPad, functions.RPad):
+        codes = list(drawn.annotate(code=pad(functions.Cast(number, models.TextField()), 6, Value("0"))).values_list("code", flat=True))
+        assert {len(code) for code in codes} == {6} and len(set(codes)) > 100
+    with pytest.raises(NotSupportedError, match="random"):
+        list(drawn.annotate(bits=number.bitxor(5)))
+    assert drawn.filter(memo__regex=r"^\w+$").update(memo="Müller") == Entry.objects.filter(memo__iregex=r"^m\w+\b").delete()[0] == 200
+
+
 def expressions() -> Iterator[Any]:
     days = ["year", "quarter", "month", "week", "day"]
     hours = ["hour", "minute", "second"]
@@ -126,6 +193,8 @@ def expressions() -> Iterator[Any]:
     yield from (Typed(F("at") - Value(datetime.datetime(2000, 1, 1, tzinfo=datetime.timezone.utc), stamp), span), Typed(F("at") - F("day"), span))
     yield from (Typed(F("time") - Value(datetime.time(1, 2, 3, 4), models.TimeField()), span), F("id").bitxor(5))
     yield from (pad("memo", length, Value("xy")) for pad in (functions.LPad, functions.RPad) for length in (1, 7))
+    yield from (functions.LPad("memo", length, Value("0")) for length in (0, 1, 7))
+    yield functions.Cast(Typed(F("time") + F("took"), models.TimeField()), models.TextField())
     yield from (functions.Repeat("memo", 3), functions.ExtractYear(Max("at")))
 
 
@@ -144,3 +213,15 @@ def test_its_functions_give_what_they_do_on_a_file() -> None:
         ours, file = (list(Entry.objects.using(a).values("id").annotate(x=expression).filter(id__gt=0).order_by("id")) for a in connections)
         assert ours == file, expression
     assert 0 < sum(e.x for e in Entry.objects.annotate(x=functions.Random())) < Entry.objects.count()
+
+
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "Africa/Cairo", "America/St_Johns", "Asia/Tokyo", "Etc/GMT+10"])
+def test_a_schema_converts_times_as_a_query_does(zone: str) -> None:
+    offsets = own_functions._offsets(zone)
+    changes = [datetime.datetime.fromisoformat(since) for since, _ in offsets[1:]]
+    times = [str(change + datetime.timedelta(seconds=off)) for change in changes for off in (-1, 0, 86400 * 2)]
+    times += ["0001-01-01 00:00:00", "9999-12-31 23:59:59.5"]
+    by_search, by_table = (offset_at("value", offsets) for offset_at in (own_functions._offset_at, own_functions._offset_by_table))
+    with connection.cursor() as cursor:
+        cursor.execute(f"SELECT value FROM json_each(%s) WHERE {by_search} IS NOT {by_table}", [json.dumps(times)])
+        assert cursor.fetchall() == []

@@ -95,3 +95,27 @@ def test_pandas(engine: Any) -> None:
         pandas.testing.assert_frame_equal(back, frame)
     with engine.connect() as connection:
         assert len(pandas.read_sql(sa.text("SELECT * FROM a"), connection)) == 2
+
+
+def test_a_session_reads_back_what_once_has_committed(engine: Any) -> None:
+    def pay() -> None:
+        with orm.Session(engine.execution_options(isolation_level="SERIALIZABLE")) as session:
+            session.add(entry := Entry(memo="Müller"))
+            session.commit()
+            assert entry.id == session.scalar(sa.select(Entry.id).where(Entry.memo.regexp_match(r"^\w+$"))) == 1
+
+    assert [flotilla.once("k", pay), flotilla.once("k", pay)] == [True, False]
+
+
+def test_a_wrapped_error_speaks_for_all_of_the_work(engine: Any) -> None:
+    with pytest.raises(sa.exc.IntegrityError) as caught:
+        flotilla.retry(lambda: [post(engine, "a"), post(engine, "a")])
+    assert caught.value.orig.outcome is flotilla.Outcome.PARTLY_APPLIED
+
+
+def test_a_refill_keeps_its_children_or_is_refused(engine: Any) -> None:
+    post(engine, "a")
+    with pytest.raises(sa.exc.IntegrityError, match="foreign_keys"), engine.begin() as connection:
+        for sql in ["CREATE TABLE kept AS SELECT * FROM entries", "PRAGMA foreign_keys = OFF", "DELETE FROM entries"]:
+            connection.exec_driver_sql(sql)
+    assert count(engine, "lines") == 2

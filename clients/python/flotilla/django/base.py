@@ -67,7 +67,7 @@ class DatabaseFeatures(features.DatabaseFeatures):
 class DatabaseOperations(operations.DatabaseOperations):
     def bulk_batch_size(self, fields: Any, objs: Any) -> int:
         size = super().bulk_batch_size(fields, objs)
-        return size if django.VERSION[:2] >= (4, 1) else min(size, 500)  # which joins rows with UNION ALL
+        return size if cast(Any, django).VERSION >= (4, 1) else min(size, 500)  # which joins rows with UNION ALL
 
     def _quote_params_for_last_executed_query(self, params: Iterable[Any]) -> Any:
         return tuple(map(literal, params))  # where Django would ask the database

@@ -3,7 +3,9 @@
 They are replaced in the text of a statement, whose form has not changed between releases of Django as its methods have.
 """
 
+import bisect
 import datetime
+import enum
 import functools
 import re
 import zoneinfo
@@ -18,6 +20,7 @@ class _Argument(str):
     """SQL in parentheses, with its value if it is a constant text."""
 
     constant: str | None = None
+    wants_few_tokens = False  # it is in a schema, which Django parses with a limit on those
 
 
 def literal(value: Any) -> str:
@@ -60,6 +63,25 @@ def _offset_at(time: str, offsets: list[tuple[str, int]]) -> str:
     return f"iif({time}<'{offsets[half][0]}',{_offset_at(time, offsets[:half])},{_offset_at(time, offsets[half:])})"
 
 
+def _offset_by_table(time: str, offsets: list[tuple[str, int]]) -> str:
+    """Is _offset_at in a few tokens, and slower. Time is cut into slots with one change at most, and a text has a
+    character for each, which counts the changes before it."""
+    epoch = datetime.datetime(_FIRST_YEAR, 1, 1)
+    changes = [int((datetime.datetime.fromisoformat(since) - epoch).total_seconds()) for since, _ in offsets[1:]]
+    if not changes:
+        return str(offsets[0][1])
+    slot = min([32 * 86400, *(late - early for early, late in zip(changes, changes[1:]))])
+    counts = "".join(chr(0x100 + bisect.bisect_left(changes, start)) for start in range(0, changes[-1] + slot + 1, slot))
+    second = f"(unixepoch(substr({time}, 1, 19)) - unixepoch('{epoch}'))"
+    before = f"(unicode(substr('{counts}', max(1, min({len(counts)}, {second} / {slot} + 1)), 1)) - 256)"
+
+    def entry(numbers: list[int], index: str) -> str:
+        width = max(len(str(number)) for number in numbers)
+        return f"CAST(substr('{''.join(str(n).zfill(width) for n in numbers)}', {index} * {width} + 1, {width}) AS INTEGER)"
+
+    return entry([offset for _, offset in offsets], f"({before} + ({second} >= {entry([*changes, 10**12], before)}))")
+
+
 def _local(time: str, zone: _Argument | None = None, stored_zone: _Argument | None = None) -> str:
     """Drops the fraction of a second, which SQLite would round."""
     whole = f"substr({time}, 1, iif(substr({time}, 3, 1) = ':', 8, 19))"
@@ -67,7 +89,8 @@ def _local(time: str, zone: _Argument | None = None, stored_zone: _Argument | No
         return whole
     if stored_zone.constant != "UTC":
         raise NotSupportedError("Flotilla converts between time zones only if the database's TIME_ZONE is UTC")
-    return f"datetime({whole}, {_offset_at(time, _offsets(zone.constant))} || ' seconds')"
+    offset_at = _offset_by_table if isinstance(time, _Argument) and time.wants_few_tokens else _offset_at
+    return f"datetime({whole}, {offset_at(time, _offsets(zone.constant))} || ' seconds')"
 
 
 _FIELDS = {
@@ -175,9 +198,16 @@ _FUNCTIONS: dict[str, Callable[..., str]] = {
 }
 _NEEDS_ITS_QUERY = re.compile(r"\b(?:(?i:OVER)|MIN|MAX|SUM|AVG|COUNT)\b")
 _IS_RANDOM = re.compile(r"\brandom(?:blob)?\(", re.I)
-_DEFINES = re.compile(r"\s*(?:CREATE|ALTER)\b", re.I)
+_DEFINES = re.compile(r"\s*(?:CREATE (?:UNIQUE )?(INDEX)|CREATE|ALTER)\b", re.I)
+_SPACE_AFTER_COMMA = re.compile(r"""('[^']*'|"[^"]*")|, """)
 _MAX_EXPRESSION = 1 << 20  # a schema is parsed whenever its database is opened
 _CALLS_ONE = re.compile(rf"\b(?:{'|'.join(_FUNCTIONS)})\(")
+
+
+class _Place(enum.Enum):
+    QUERY = enum.auto()
+    PLAIN_INDEX = enum.auto()  # on one function, which serves only a query that has the same expression
+    SCHEMA = enum.auto()
 
 
 def expand(sql: str, parameters: Sequence[Any]) -> tuple[str, Sequence[Any]]:
@@ -191,12 +221,15 @@ def expand(sql: str, parameters: Sequence[Any]) -> tuple[str, Sequence[Any]]:
     for match in tokens(sql):
         pieces += [sql[end:match.start()], f"?{next(numbers)}" if match[0] == "?" else match[0]]
         end = match.end()
-    expanded = _until_its_end(iter(filter(None, pieces)), parameters, not _DEFINES.match(sql))[0]
+    defines = _DEFINES.match(sql)
+    is_plain_index = defines and defines[1] and len(_CALLS_ONE.findall(sql)) == 1
+    place = _Place.PLAIN_INDEX if is_plain_index else _Place.SCHEMA if defines else _Place.QUERY
+    expanded = _until_its_end(iter(filter(None, pieces)), parameters, place)[0]
     last = max((int(match[0][1:]) for match in tokens(expanded) if match[0][0] == "?"), default=0)
     return expanded, parameters[:last] if next(numbers) == len(parameters) + 1 else parameters
 
 
-def _until_its_end(pieces: Iterator[str], parameters: Sequence[Any], may_query: bool, inside: bool = False) -> list[str]:
+def _until_its_end(pieces: Iterator[str], parameters: Sequence[Any], place: _Place, inside: bool = False) -> list[str]:
     """Expands up to the parenthesis that closes a list, and returns its members."""
     members: list[list[str]] = [[]]
     for piece in pieces:
@@ -208,15 +241,15 @@ def _until_its_end(pieces: Iterator[str], parameters: Sequence[Any], may_query: 
         elif piece != "(":
             member.append(piece)
         else:
-            inner = _until_its_end(pieces, parameters, may_query, inside=True)
+            inner = _until_its_end(pieces, parameters, place, inside=True)
             if member and member[-1] in _FUNCTIONS:
-                member[-1] = _apply(member[-1], [_argument(text, parameters) for text in inner if text.strip()], may_query)
+                member[-1] = _apply(member[-1], [_argument(text, parameters) for text in inner if text.strip()], place)
             else:
                 member.append(f"({','.join(inner)})")
     return ["".join(member) for member in members]
 
 
-def _apply(name: str, arguments: list[_Argument], may_query: bool) -> str:
+def _apply(name: str, arguments: list[_Argument], place: _Place) -> str:
     """Most repeat their arguments. So a long one, as from another such function, gets a name in a subquery. That is not
     possible in a schema, nor for one that needs its own query's rows, nor for one that is drawn anew for each row."""
     function = _FUNCTIONS[name]
@@ -228,8 +261,12 @@ def _apply(name: str, arguments: list[_Argument], may_query: bool) -> str:
     if any(with_names([i]).count(f"flotilla_{i}") > 1 for i in drawn):
         raise NotSupportedError(f"on Flotilla, {name} would draw a random argument several times; store that in a column first")
     long = [i for i, sql in enumerate(arguments) if len(sql) > 300 and i not in drawn]
-    named = [i for i in long if may_query and not drawn and not _NEEDS_ITS_QUERY.search(arguments[i])]
+    named = [i for i in long if place is _Place.QUERY and not drawn and not _NEEDS_ITS_QUERY.search(arguments[i])]
+    for argument in arguments:
+        argument.wants_few_tokens = place is _Place.SCHEMA
     body = with_names(named)
+    if place is not _Place.QUERY:  # Django takes a comma and a space for the end of a column's definition
+        body = _SPACE_AFTER_COMMA.sub(lambda match: match[1] or ",", body)
     if len(body) > _MAX_EXPRESSION:
         raise NotSupportedError(f"on Flotilla, {name} of such an argument is too long here; give the inner function a column of its own")
     names = ", ".join(f"{arguments[i]} AS flotilla_{i}" for i in named)
