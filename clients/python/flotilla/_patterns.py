@@ -23,9 +23,6 @@ _OF_A_WORD = r"\\[wd]|\((?:\?:)?\w+(?:\|\w+)*\)"
 _FIRST_BOUNDARY = re.compile(rf"\A(\(\?[a-z]+\))?\\b(?=(?:{_OF_A_WORD}|\w)(?![?*]|\{{[0,]))")
 _LAST_BOUNDARY = re.compile(rf"(?<!\\)((?:{_OF_A_WORD}|\w)(?:\+|\{{[1-9][\d,]*\}})?)\\b\Z")
 
-# A pattern that a statement computes cannot be translated. One that would need it is replaced by one that fails.
-_IF_TRANSLATED = (r"iif({0} GLOB '*\[bBdDsSwW]*', "
-                  r"'(?P<write the pattern as a constant, or without \b, \d, \s and \w', {0})")
 
 
 def _member(escape: re.Match[str]) -> str:
@@ -54,31 +51,44 @@ def translate(pattern: str) -> str:
     return _PIECES.sub(piece, _LAST_BOUNDARY.sub(lambda m: rf"{m[1]}(?:\z|{_NO_WORD})", bounded))
 
 
-_IGNORING_CASE = re.compile(r"\s*(?:'\(\?i\)' \|\| )?")
-_LITERAL = re.compile(r"(?:'[^']*')+")
-_COLUMN = re.compile(r"""(?:"[^"]*"|\w+)(?:\.(?:"[^"]*"|\w+))*""")
-_GOES_ON = re.compile(r"\s*(?:\|\||\()")
+_OPERATOR = re.compile(r"REGEXP\s")  # and not the function
+_IGNORING_CASE = ["'(?i)'", "|", "|"]  # as Django puts it ahead of a pattern
+_FAILING = "(?P<a computed pattern cannot have the classes of words, digits and spaces, nor boundaries"
+
+
+def _operand_length(texts: list[str]) -> int:
+    """Counts the tokens of a pattern: names, values and calls, joined by ||."""
+    depth, wants_more = 0, True
+    for i, text in enumerate(texts):
+        is_doubled_quote = i > 0 and text[0] == texts[i - 1][0] == "'"
+        if depth == 0 and not wants_more and text not in ("(", ".", "|") and not is_doubled_quote:
+            return i
+        depth += (text == "(") - (text == ")")
+        wants_more = text in (".", "|")
+    return len(texts)
+
+
+def _failing_if_it_differs(sql: str) -> str:
+    """A pattern that a statement computes cannot be translated."""
+    return functools.reduce(lambda inner, letter: f"replace({inner},'\\{letter}','{_FAILING}')", "bBdDsSwW", sql)
 
 
 def translate_all(sql: str, parameters: Sequence[Any]) -> tuple[str, Sequence[Any]]:
     """Returns a statement whose placeholders are ?, and its arguments, with the pattern of each REGEXP translated."""
-    if "REGEXP" not in sql:
+    if "REGEXP" not in sql or "sqlite_master" in sql:  # as Django searches the schema
         return sql, parameters
-    arguments, pieces, end, placeholders = list(parameters), list[str](), 0, 0
-    for match in tokens(sql):
-        placeholders += match[0] == "?"
-        if match[0] != "REGEXP":
+    found = list(tokens(sql))
+    texts, arguments, pieces, end = [match[0] for match in found], list(parameters), list[str](), 0
+    for first in (i + 1 for i, match in enumerate(found) if _OPERATOR.match(sql, match.start())):
+        first += len(_IGNORING_CASE) * (texts[first:][:3] == _IGNORING_CASE)
+        operand = texts[first:][:_operand_length(texts[first:])]
+        if not operand or found[first].start() < end:
             continue
-        start = _IGNORING_CASE.match(sql, match.end()).end()  # pyright: ignore[reportOptionalMemberAccess]
-        operand = _LITERAL.match(sql, start) or _COLUMN.match(sql, start)
-        is_argument = sql.startswith("?", start) and not _GOES_ON.match(sql, start + 1)
-        if is_argument:
-            if placeholders < len(arguments) and isinstance(arguments[placeholders], str):
-                arguments[placeholders] = translate(arguments[placeholders])
-        elif operand and not _GOES_ON.match(sql, operand.end()):
-            text = operand[0]
-            pieces += [sql[end:start], f"'{translate(text[1:-1])}'" if text[0] == "'" else _IF_TRANSLATED.format(text)]
-            end = operand.end()
-        else:
-            raise NotSupportedError("the pattern of a regular expression must be a constant or a column, so that it has Python's meaning")
+        start, stop, index = found[first].start(), found[first + len(operand) - 1].end(), texts[:first].count("?")
+        if operand != ["?"]:
+            is_literal = all(text[0] == "'" for text in operand)
+            pieces += [sql[end:start], f"'{translate(sql[start + 1:stop - 1])}'" if is_literal else _failing_if_it_differs(sql[start:stop])]
+            end = stop
+        elif index < len(arguments) and isinstance(arguments[index], str):
+            arguments[index] = translate(arguments[index])
     return "".join(pieces) + sql[end:], arguments

@@ -339,7 +339,7 @@ def test_patterns_have_the_meaning_that_they_have_in_python(db: Connection) -> N
     for pattern in (r"a\bb", r"\B", r"\b-"):
         with fails(flotilla.NotSupportedError):
             _patterns.translate(pattern)
-    from_a_column = _patterns.translate_all("SELECT 'é' REGEXP t.p FROM (SELECT ? AS p) t", [])[0]
+    from_a_column = _patterns.translate_all("SELECT 'é' REGEXP lower(t.p) || '' FROM (SELECT ? AS p) t", [])[0]
     assert db.execute(from_a_column, ["^.$"]).fetchone() == (1,)
-    with fails(flotilla.OperationalError, match="as a constant"):
+    with fails(flotilla.OperationalError, match="a computed pattern"):
         db.execute(from_a_column, [r"\w"])

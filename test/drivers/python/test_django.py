@@ -90,7 +90,7 @@ def test_models_and_commands() -> None:
     out = io.StringIO()
     call_command("inspectdb", stdout=out)
     assert "books_entry" in out.getvalue() and "libsql" not in out.getvalue()
-    call_command("flush", interactive=False)
+    call_command("flush", interactive=False, allow_cascade=True)
     assert User.objects.count() == 0
 
 
