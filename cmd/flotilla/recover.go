@@ -157,7 +157,7 @@ has just passed. Without --at, it exits with 3 if the cluster is known to have g
 			packs, began := a.Packs(nil), time.Now()
 			size, err := exports.Write(path, overwrite, func(w io.Writer) (err error) {
 				if found, err = packs.Find(ctx, name, topology.Hash(name), state); err == nil {
-					mark, err = exportState(ctx, packs, found.Database, state, began, filepath.Dir(path), w)
+					mark, err = exportState(ctx, packs, found.Life, state, began, filepath.Dir(path), w)
 				}
 				return err
 			})
@@ -203,14 +203,14 @@ func findArchive(ctx context.Context, url, secretFile string) (_ *backup.Archive
 }
 
 // exportState rebuilds the database under dir, since changes are applied in no order that could be streamed.
-func exportState(ctx context.Context, packs *backup.Packs, db backup.Database, at backup.At, since time.Time, dir string,
+func exportState(ctx context.Context, packs *backup.Packs, db *backup.Life, at backup.At, since time.Time, dir string,
 	w io.Writer) (mark backup.Mark, err error) {
 	f, err := disk.NewTemp(dir)
 	if err != nil {
 		return mark, err
 	}
 	defer f.Close()
-	reached, err := packs.Restore(ctx, db, at, since, f)
+	reached, err := packs.Restore(ctx, db.Database, at, since, f)
 	if err != nil {
 		return mark, err
 	}

@@ -68,13 +68,8 @@ func (b backups) addTo(endpoints map[string]Endpoint) {
 
 // saveAccess is for requests that take access away.
 func (b backups) saveAccess(r *http.Request) error {
-	return b.saveRestriction(r, r.PathValue("database"))
-}
-
-// saveRestriction has a database's settings saved, or with no name the cluster's, and marks the archives that lack them.
-func (b backups) saveRestriction(r *http.Request, name string) error {
 	unmarked := b.OutdateFormer(r.Context())
-	return cmp.Or(b.save(r, name), unmarked)
+	return cmp.Or(b.save(r, r.PathValue("database")), unmarked)
 }
 
 func (b backups) save(r *http.Request, name string) error {
@@ -90,7 +85,7 @@ func (b backups) saveCatalog(pattern string, serve Endpoint) Endpoint {
 	if b.Backup == nil {
 		return serve
 	}
-	save := func(r *http.Request) error { return b.saveRestriction(r, "") }
+	save := func(r *http.Request) error { return cmp.Or(b.save(r, ""), b.TellFormer(r.Context())) }
 	switch pattern {
 	case "DELETE /v1/migrations/{name}", "POST /v1/migrations/retire":
 		return mustSave(serve, save)

@@ -11,6 +11,7 @@
 //	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended
 //	ARCHIVE/erased/HMAC(NAME)-GROUP-  marks that nothing of one is to be kept
 //	ARCHIVE/outdated/                 marks that the cluster has left the archive
+//	ARCHIVE/postscripts/              the holds and withdrawals since `backup stop`
 //	ARCHIVE/contested/                marks that two clusters have each been its writer
 //	ARCHIVE/regrouped/NODE-RUN        how far a run's packs are no longer needed
 //	ARCHIVE/coverage, ARCHIVE/heads/  say how far the archive is whole (coverage.go)
@@ -38,6 +39,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	mathrand "math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
@@ -63,7 +66,8 @@ type Archive struct {
 	gate     *gate // which all writes to the store pass
 	key      key
 	// run begins the random part of the names that this handle writes.
-	run string
+	run    string
+	branch uint16 // see [CreateBranch]
 	// Started is when the archive was made.
 	Started time.Time
 }
@@ -89,7 +93,17 @@ func Enclosing(at store.Location) (bucket store.Location, found bool) {
 
 // Create begins an archive in a bucket.
 func Create(ctx context.Context, bucket store.Location, secret *auth.Secret) (*Archive, error) {
-	doc := keyDocument{Format: format.Archive, Key: make([]byte, 32), Started: time.Now().UTC()}
+	return create(ctx, bucket, secret, 0)
+}
+
+// CreateBranch is Create for a cluster that has been rolled back or cloned, whose groups give the indexes of another
+// history to other states. So the archive's bookmarks get a random part, and it takes no others. It needs format.Fifth.
+func CreateBranch(ctx context.Context, bucket store.Location, secret *auth.Secret) (*Archive, error) {
+	return create(ctx, bucket, secret, 1+mathrand.N[uint16](math.MaxUint16))
+}
+
+func create(ctx context.Context, bucket store.Location, secret *auth.Secret, branch uint16) (*Archive, error) {
+	doc := keyDocument{Format: format.Archive, Key: make([]byte, 32), Started: time.Now().UTC(), Branch: branch}
 	rand.Read(doc.Key)
 	name := doc.Started.Format("20060102T150405Z-") + random(6)
 	s, err := bucket.Open()
@@ -114,7 +128,7 @@ func Open(ctx context.Context, at store.Location, secret *auth.Secret) (*Archive
 	if err != nil {
 		return nil, err
 	}
-	a.key, a.Started = doc.Key, doc.Started
+	a.key, a.Started, a.branch = doc.Key, doc.Started, doc.Branch
 	return a, nil
 }
 

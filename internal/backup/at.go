@@ -9,9 +9,21 @@ import (
 )
 
 // A Bookmark names one committed state of one database.
-type Bookmark struct{ Group, Index uint64 }
+type Bookmark struct {
+	Group, Index uint64
+	// Branch is that of its archive.
+	Branch uint16
+}
 
-func (b Bookmark) String() string { return fmt.Sprintf("%016x-%d", b.Group, b.Index) }
+func (b Bookmark) String() string {
+	if b.Branch != 0 {
+		return fmt.Sprintf("%016x-%d-%04x", b.Group, b.Index, b.Branch)
+	}
+	return fmt.Sprintf("%016x-%d", b.Group, b.Index)
+}
+
+// Bookmark returns that of a state in the archive.
+func (a *Archive) Bookmark(group, index uint64) Bookmark { return Bookmark{group, index, a.branch} }
 
 // A Mark is a point as users see it.
 type Mark struct {
@@ -20,8 +32,8 @@ type Mark struct {
 }
 
 // Mark returns a point of the database for users.
-func (db Database) Mark(p Point) Mark {
-	return Mark{Bookmark{db.Group, p.Index}.String(), time.UnixMicro(p.Time).UTC()}
+func (h *History) Mark(p Point) Mark {
+	return Mark{Bookmark{h.Group, p.Index, h.branch}.String(), time.UnixMicro(p.Time).UTC()}
 }
 
 func (m Mark) String() string {
@@ -40,7 +52,7 @@ func ParseAt(text string) (at At, err error) {
 	if text = strings.TrimSpace(text); text == "" {
 		return at, nil
 	}
-	fmt.Sscanf(text, "%x-%d", &at.Bookmark.Group, &at.Bookmark.Index)
+	fmt.Sscanf(text, "%x-%d-%x", &at.Bookmark.Group, &at.Bookmark.Index, &at.Bookmark.Branch)
 	if at.Bookmark.Group != 0 && at.Bookmark.String() == strings.ToLower(text) {
 		return at, nil
 	}
@@ -119,6 +131,9 @@ func (g *Gap) Error() string {
 		return fmt.Sprintf("%s; the last that it has is %s: ask for that by its bookmark", text, g.Before)
 	case g.After != nil:
 		return fmt.Sprintf("%s; the first that it has is %s: ask for that by its bookmark", text, g.After)
+	}
+	if g.Cause == errOtherBranch {
+		return text
 	}
 	return text + ", and has no other"
 }

@@ -22,6 +22,7 @@ type History struct {
 	Partial bool
 
 	doubtStored time.Time
+	branch      uint16
 	revives     uint64 // the group that an undelete has made it from, or zero
 }
 
@@ -85,7 +86,7 @@ func (a *Archive) list(ctx context.Context, prefix string, db Database, packs *P
 		}
 	}
 	h := &History{Database: db, Logs: sectionsOf(packs.Packs, db.Group), Doubt: packs.Doubt, Partial: packs.Partial}
-	h.revives, h.doubtStored = revives, packs.doubtStored
+	h.revives, h.doubtStored, h.branch = revives, packs.doubtStored, a.branch
 	for _, o := range byKey {
 		_, o.marked = markers[o.Key]
 		delete(markers, o.Key)

@@ -13,7 +13,7 @@ func TestParseAt(t *testing.T) {
 			t.Errorf("%q is %v: %v", text, at, err)
 		}
 	}
-	if at, err := ParseAt("00000000000000AB-12"); err != nil || at.Bookmark != (Bookmark{0xab, 12}) {
+	if at, err := ParseAt("00000000000000AB-12"); err != nil || at.Bookmark != (Bookmark{Group: 0xab, Index: 12}) {
 		t.Errorf("a bookmark is %v: %v", at, err)
 	}
 	for _, text := range []string{"2027-01-31", "2027-01-31T17:00:00", "ab-12", "00000000000000ab-12x", "0001-01-01T00:00:00Z"} {
@@ -71,7 +71,7 @@ func TestATimeIsRestoredOnlyWhereNothingIsMissing(t *testing.T) {
 		check(At{Time: time.Unix(second, 0)}, want)
 	}
 	for index, want := range map[uint64]string{9: "gap", 30: "first", 31: "gap", 60: "second", 61: "gap"} {
-		check(At{Bookmark: Bookmark{1, index}}, want)
+		check(At{Bookmark: Bookmark{Group: 1, Index: index}}, want)
 	}
 	check(At{}, "second")
 	h.Doubt = 61e6

@@ -18,6 +18,7 @@ type keyDocument struct {
 	Format  int       `json:"format"`
 	Key     []byte    `json:"key"`
 	Started time.Time `json:"started"`
+	Branch  uint16    `json:"branch,omitempty"`
 }
 
 // keyName is an archive's first. A higher number has the same key under another secret.

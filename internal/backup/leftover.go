@@ -43,7 +43,7 @@ func (s spoolStore) Get(_ context.Context, key string, offset, length int64) (io
 
 // SealedKey returns the archive's key, sealed as in the store.
 func (a *Archive) SealedKey(secret *auth.Secret) []byte {
-	text, _ := json.Marshal(keyDocument{Key: a.key, Started: a.Started})
+	text, _ := json.Marshal(keyDocument{Key: a.key, Started: a.Started, Branch: a.branch})
 	sealed, _ := io.ReadAll(outerKey(secret).seal(keyName, bytes.NewReader(text), int64(len(text)))) // all is in memory
 	return sealed
 }
@@ -64,7 +64,7 @@ func Reopen(ctx context.Context, at store.Location, secret *auth.Secret, on Spoo
 	}
 	s, err := at.Open()
 	g := newGate(s)
-	return &Archive{location: at, store: g, gate: g, run: random(4), key: doc.Key, Started: doc.Started}, err
+	return &Archive{location: at, store: g, gate: g, run: random(4), key: doc.Key, Started: doc.Started, branch: doc.Branch}, err
 }
 
 // leftovers returns the packs of earlier processes, each run's in order, without their sections.

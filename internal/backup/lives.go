@@ -198,9 +198,11 @@ func (l *Life) outlasts(at At) bool {
 }
 
 var (
-	errReplaced  = errors.New("by then it may have been rescued or replaced, which was saved only later")
-	errNamesakes = errors.New("by the nodes' clocks two databases had the name then, so one of those was wrong")
-	errNamesake  = errors.New("another database had the name then, perhaps another customer's, or none had")
+	errReplaced    = errors.New("by then it may have been rescued or replaced, which was saved only later")
+	errNamesakes   = errors.New("by the nodes' clocks two databases had the name then, so one of those was wrong")
+	errOtherBranch = errors.New("the bookmark is another archive's, and the cluster was rolled back or cloned between the two; " +
+		"`flotilla backup export` gets its state from there")
+	errNamesake = errors.New("another database had the name then, perhaps another customer's, or none had")
 )
 
 // holder returns which of a name's lives had it at a time. A gap says that this may be one that had not been
@@ -247,7 +249,9 @@ func (a Catalog) Choose(ctx context.Context, name string, lives []*Life, at At) 
 	if len(lives) == 0 {
 		return nil, fmt.Errorf("database %q %w", name, ErrNoDatabase)
 	}
-	if at.Bookmark.Group != 0 {
+	if at.Bookmark.Group != 0 && at.Bookmark.Branch != a.branch {
+		return nil, &Gap{Name: name, Cause: errOtherBranch}
+	} else if at.Bookmark.Group != 0 {
 		if i := IndexOf(lives, at.Bookmark.Group); i >= 0 {
 			return lives[i], nil
 		}

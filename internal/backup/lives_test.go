@@ -81,7 +81,7 @@ func TestANamesakeIsRefusedWithItsBookmarkOfThatTime(t *testing.T) {
 	must(t, a.PutEnd(t.Context(), Epitaph{Database: earlier, Ending: Deleted}, putLife(t, a, earlier, 100, 110, 120)))
 	putLife(t, a, later, 200, 210)
 	at := At{Time: time.Unix(115, 0)}
-	if _, err := choose(t, a, at); !strings.HasSuffix(fmt.Sprint(err), "give --at "+Bookmark{1, 2}.String()) {
+	if _, err := choose(t, a, at); !strings.HasSuffix(fmt.Sprint(err), "give --at "+Bookmark{Group: 1, Index: 2}.String()) {
 		t.Errorf("got %v", err)
 	}
 	must(t, a.PutRevival(t.Context(), later, earlier.Group))

@@ -129,7 +129,7 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 			due, err = r.checkClocks(ctx, ps.archive, h, chain)
 		}
 		if due != 0 {
-			at = At{Bookmark: Bookmark{db.Group, due}}
+			at = At{Bookmark: ps.archive.Bookmark(db.Group, due)}
 			continue
 		} else if err == nil {
 			return r.reached, trailer.Cut(f) // a large write may have been under way

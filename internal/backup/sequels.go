@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,6 +69,26 @@ func (a Catalog) PartedFrom(ctx context.Context, other *Archive) (bool, error) {
 	_, name := other.location.Split()
 	marks, err := a.store.List(ctx, parted)
 	return slices.ContainsFunc(marks, func(mark store.Item) bool { return mark.Name == name }), err
+}
+
+const postscripts = "postscripts/"
+
+// PutPostscript adds the migrations to an archive that its cluster has ceased to save to. It needs format.Fifth.
+func (a Catalog) PutPostscript(ctx context.Context, migrations json.RawMessage) error {
+	return a.putJSON(ctx, postscripts+random(4), migrations)
+}
+
+// Postscripts returns them all. With ErrDamaged come those that could be read.
+func (a Catalog) Postscripts(ctx context.Context) (all []json.RawMessage, damage error) {
+	items, err := a.store.List(ctx, postscripts)
+	for i := 0; i < len(items) && err == nil; i++ {
+		var migrations json.RawMessage
+		if err = a.getJSON(ctx, postscripts+items[i].Name, &migrations); errors.Is(err, ErrDamaged) {
+			damage, err = err, nil
+		}
+		all = append(all, migrations)
+	}
+	return all, cmp.Or(err, damage)
 }
 
 const contested = "contested/"

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Later catalogs only changed the stage of migrations that the earlier one had. And only revocations marked an archive that the cluster had left.
 
-**Fix.** A recovery first retires every name that any catalog has withdrawn, and makes every hold that any has. Holds and withdrawals mark former archives as revocations do. Where the last restrictions are not known, it installs no migration at all.
+**Fix.** A recovery first retires every name that any catalog has withdrawn, and makes every hold that any has. After a stop, holds and withdrawals are added to the last archive, until a revocation marks that as outdated. Marking it for them too was built first, but a hold then cost every database its tokens. Where the last restrictions are not known, it installs no migration at all.
 
 **Test.** `restriction_test.go` in `test/backup`.
 

@@ -128,3 +128,27 @@ func TestAForkThatIsHeldUpRevivesNoNameThatWasDeletedMeanwhile(t *testing.T) {
 	}
 	s.wantNone("copy")
 }
+
+func TestABookmarkOfAHistoryThatWasRolledBackNamesNoOtherState(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	back := s.snapshot()
+	s.exec("acme", insert)
+	s.exec("acme", insert)
+	givenUp := s.bookmark("acme")
+	back()
+	s.want(0, "", "backup stop --discard-unsaved") // which does not wait for the conflict to show
+	s.start()
+	for range 5 {
+		s.exec("acme", insert)
+	}
+	present := s.bookmark("acme")
+	s.want(1, "rolled back", "db fork acme wrong --at", givenUp)
+	s.exec("acme", insert)
+	s.want(0, "Restored", "db restore acme --at", present)
+	s.wantRows("acme", 5)
+	s.want(0, "Restored", "db restore acme --undo")
+	s.wantRows("acme", 6)
+}

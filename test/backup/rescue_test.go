@@ -154,3 +154,19 @@ func TestTokensThatARescueHasEndedStaySoInARecoveryButItsOwn(t *testing.T) {
 		t.Errorf("a token that the rescue had ended: %v", err)
 	}
 }
+
+func TestARescueGoesOnFromTheBackupIfTheSurvivorHasNoRoom(t *testing.T) {
+	t.Parallel()
+	const diskSize = 512 << 20
+	s := &site{harness.Start(t, harness.Options{Secure: true, DiskSize: diskSize}), t, storetest.Start(t)}
+	s.create("acme")
+	s.exec("acme", "INSERT INTO t (pad) VALUES (randomblob(3000000))")
+	s.start()
+	harness.Kill(s.Nodes[1:]...)
+	s.Nodes[0].FillDisk(diskSize / 16 / 2)
+	s.awaitOutput("room", rescueAll)
+	s.Join()
+	s.until(rescueAll + " --without-damaged")
+	s.Eventually("it is rescued", func() error { _, err := s.node().Exec("acme", "SELECT 1"); return err })
+	s.wantRows("acme", 1)
+}

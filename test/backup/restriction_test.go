@@ -40,17 +40,27 @@ func TestARecoveryOfAnEarlierTimeHasLaterWithdrawalsAndHolds(t *testing.T) {
 	s.wantRows("acme", 1)
 }
 
-func TestARecoveryInstallsNoMigrationThatMayHaveBeenWithdrawnWhileBackupWasOff(t *testing.T) {
+func TestARecoveryRunsNoMigrationThatWasWithdrawnWhileBackupWasOff(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 1)
-	s.must(s.node().Create("acme", nil))
-	s.want(0, "", "migrate", emptyingFolder(t, 2))
-	s.start()
-	s.want(0, "", "backup stop")
-	s.want(0, "", "migrate --withdraw 002_empty")
-	s = s.destroy()
-	s.want(3, "no migration is installed", "backup recover --lost-at unknown --from", s.bucket.URL)
-	s.create("new") // which would fail if it had got the table
+	for _, marked := range []bool{false, true} {
+		s := newSite(t, 1)
+		s.must(s.node().Create("acme", nil))
+		s.want(0, "", "migrate", emptyingFolder(t, 2))
+		s.start()
+		if s.want(0, "", "backup stop"); marked { // after which the archive hears of nothing
+			s.want(0, "", "db revoke acme")
+		}
+		s.want(0, "", "migrate --withdraw 002_empty")
+		if s = s.destroy(); marked {
+			s.want(3, "no migration is installed", "backup recover --lost-at unknown --from", s.bucket.URL)
+			s.create("new") // which would fail if it had got the table
+			continue
+		}
+		s.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", s.bucket.URL)
+		s.must(s.node().Create("new", nil))
+		s.wantRows("new", 0)
+		s.want(1, "withdrawn", "migrate", emptyingFolder(t, 2))
+	}
 }
 
 func TestAnArchiveThatNoSecretOfTheClusterOpensIsStillMarked(t *testing.T) {

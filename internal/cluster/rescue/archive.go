@@ -173,13 +173,15 @@ func (r *rescue) fencesAllOf(ctx context.Context, p *target) bool {
 		})
 }
 
-// foundWithoutCopy makes a tenant's successor from the backup alone.
-func (r *rescue) foundWithoutCopy(ctx context.Context, q founding) (successor, error) {
+// foundWithoutCopy makes a tenant's successor from the backup alone, on another node than some that are full.
+func (r *rescue) foundWithoutCopy(ctx context.Context, q founding, full []string) (successor, error) {
 	v := r.members.View()
 	nodes := slices.DeleteFunc(slices.Clone(r.roll.Answering()), func(node string) bool {
-		return v.Node(node) == nil || v.Node(node).State != topology.Active
+		return v.Node(node) == nil || v.Node(node).State != topology.Active || slices.Contains(full, node)
 	})
-	if len(nodes) == 0 {
+	if len(nodes) == 0 && len(full) > 0 {
+		return successor{}, fmt.Errorf("%w: make room on %s, or add a node", multiraft.ErrDiskFull, full[0])
+	} else if len(nodes) == 0 {
 		nodes = []string{r.Self.Name}
 	}
 	next, err := callFound.Call(ctx, r.Peers, nodes[q.Group%uint64(len(nodes))], q)
@@ -221,7 +223,7 @@ func (s successor) warning(name string) string {
 			"'flotilla migrate' with your folder, since a migration that was not yet released is missing."
 	}
 	if s.passedOver != "" && !s.Short {
-		return fmt.Sprintf("The copy of %q on %s had got further, but is damaged, so writes may be missing. "+
+		return fmt.Sprintf("The copy of %q on %s had got further, but is damaged or has no room, so writes may be missing. "+
 			"It stays set aside, and 'flotilla salvage' reads it.", name, s.passedOver)
 	} else if !s.Short {
 		return ""

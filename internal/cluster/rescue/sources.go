@@ -225,8 +225,8 @@ func (r *rescue) checkFurthest(p *target, sound []source) error {
 		best = sound[0].Copy
 	}
 	if node := r.furtherThan(p, best); node != "" && !r.withoutDamaged {
-		return fmt.Errorf("%w: the copy of %q on %s had got further than any other, but is damaged; read it with "+
-			"'flotilla salvage', or give its last writes up with --without-damaged", outcome.ErrRefused, p.name, node)
+		return fmt.Errorf("%w: the copy of %q on %s had got further than any other, but is damaged or has no "+
+			"room on its disk; make room, read it with 'flotilla salvage', or give its last writes up with --without-damaged", outcome.ErrRefused, p.name, node)
 	}
 	return nil
 }
@@ -234,22 +234,25 @@ func (r *rescue) checkFurthest(p *target, sound []source) error {
 // found makes a successor from the first of some sources that turns out to be sound.
 func (r *rescue) found(ctx context.Context, p *target, sources []source, q founding) (successor, error) {
 	q.Config.Settings.Origin.Group, q.Saved = p.Group, p.saved
+	var full []string // nodes
 	for i, s := range sources {
 		if err := r.checkFurthest(p, sources[i:]); err != nil {
 			return successor{}, err
 		}
 		q.Group, q.Copy = remote.NewID(), s.ID
 		next, err := callFound.Call(ctx, r.Peers, s.Node, q)
-		if next.from = s.Copy; !errors.Is(err, multiraft.ErrDamaged) {
+		if p.saved.At.Group != 0 && errors.Is(err, multiraft.ErrDiskFull) {
+			full = append(full, s.Node)
+		} else if next.from = s.Copy; !errors.Is(err, multiraft.ErrDamaged) {
 			return next, err
 		}
-		r.Log.Warn("a rescue passes over a copy that is damaged", "database", p.name, "peer", s.Node, "error", err)
+		r.Log.Warn("a rescue passes over a copy that is damaged, or has no room", "database", p.name, "peer", s.Node, "error", err)
 	}
 	if err := cmp.Or(r.noSource(p), r.checkFurthest(p, nil)); err != nil {
 		return successor{}, err
 	}
 	if q.Group, q.Copy = remote.NewID(), ""; !topology.IsSystem(p.name) {
-		return r.foundWithoutCopy(ctx, q)
+		return r.foundWithoutCopy(ctx, q, full)
 	}
 	return r.foundHere(ctx, q)
 }

@@ -167,7 +167,7 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		}
 	}
 	err = b.withFileIn(ctx, b.View().HomeOf(c.Name), func(f *scratch) error {
-		reached, err := b.fetch(ctx, a, h.Database, at, since, f)
+		reached, err := b.fetch(ctx, a, h, at, since, f)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // An archive that the cluster has left hears of no further restriction: no revocation, suspension, hold or withdrawal. Once
@@ -19,7 +20,13 @@ import (
 // (tokens.go). Until then the topology lists it as Former, and no restriction succeeds.
 //
 // It is marked as soon as another takes its place, since its bucket may soon be closed. After a stop it is still the
-// cluster's last, from which a recovery is to keep all tokens, so the mark waits for a restriction or the next start.
+// cluster's last, from which a recovery is to keep all tokens, so the mark waits for a revocation, a suspension or the
+// next start. Until then, holds and withdrawals are added to it as postscripts.
+
+// parts reports whether the cluster may have another history than the archive that it is leaving.
+func (b *Backup) parts(from topology.Backup, conflict bool) bool {
+	return from.Archive != "" && (conflict || from.Conflict != "" || !b.isAdmitted(from.Archive))
+}
 
 // replace has the cluster go on with another archive, or with none.
 func (b *Backup) replace(ctx context.Context, old, next topology.Backup, conflict bool) error {
@@ -31,7 +38,7 @@ func (b *Backup) replace(ctx context.Context, old, next topology.Backup, conflic
 		case t.Backup.Archive != old.Archive:
 			return fmt.Errorf("%w: another request has just changed the backup", outcome.ErrRefused)
 		case old.Archive != "":
-			parted := conflict || t.Backup.Conflict != "" || !b.isAdmitted(old.Archive)
+			parted := b.parts(t.Backup, conflict)
 			t.Former = append(slices.Clip(t.Former), topology.Former{
 				Archive: old.Archive, Until: time.Now().Add(old.Keep).Unix(), Parted: parted,
 			})
@@ -54,6 +61,32 @@ func (b *Backup) OutdateFormer(ctx context.Context) error {
 		return nil
 	}
 	return b.settleFormer(ctx, b.View().Former, func(topology.Former, error) bool { return false })
+}
+
+// TellFormer is OutdateFormer for a hold or a withdrawal.
+func (b *Backup) TellFormer(ctx context.Context) error {
+	if b.Check() != nil {
+		return nil
+	}
+	untold := slices.DeleteFunc(slices.Clone(b.View().Former), func(f topology.Former) bool {
+		return !f.Parted && b.View().Allows(format.Fifth) && b.addPostscript(ctx, f.Archive) == nil
+	})
+	return b.settleFormer(ctx, untold, func(topology.Former, error) bool { return false })
+}
+
+func (b *Backup) addPostscript(ctx context.Context, archive string) error {
+	ctx, cancel := context.WithTimeout(ctx, savePatience)
+	defer cancel()
+	at, _ := store.Parse(archive) // as it was when the cluster took it
+	a, err := backup.Open(ctx, at, b.o.Secret)
+	if err != nil {
+		return err
+	}
+	migrations, err := b.o.Migrations.Save(ctx)
+	if err != nil {
+		return err
+	}
+	return a.Catalog().PutPostscript(ctx, migrations)
 }
 
 // settleFormer marks some archives and strikes them off the list. One that fails stays there, unless it is given up.

@@ -122,7 +122,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 	}
 	err = b.withFile(ctx, func(f *scratch) (err error) {
 		next := receipt{Group: o.Group, Order: o.ID, Migration: o.BeforeMigration, Undone: o.Undo}.after(last)
-		if next.Mark, err = b.fetch(ctx, a, h.Database, at, since, f); err != nil {
+		if next.Mark, err = b.fetch(ctx, a, h, at, since, f); err != nil {
 			return err
 		}
 		o.At = next.Bookmark
@@ -255,7 +255,7 @@ func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ e
 		if now, err := b.savedHere(ctx, want{Group: o.Group}); err != nil {
 			return "", errElsewhere
 		} else if now.Enough {
-			return backup.Bookmark{Group: o.Group, Index: now.Head.Index}.String(), nil
+			return b.bookmarkAt(o.Group, now.Head.Index), nil
 		}
 	}
 	return "", fmt.Errorf("%w: the latest writes to %q cannot be saved now, so a restore could not be undone; "+

@@ -29,13 +29,13 @@ func (d *download) Expect(bytes int64)  { d.total.Store(d.done.Load() + bytes) }
 func (d *download) Fetched(bytes int64) { d.done.Add(bytes) }
 
 // fetch is [backup.Packs.Restore] with its progress shown.
-func (b *Backup) fetch(ctx context.Context, a *reader, db backup.Database, at backup.At, since time.Time, f disk.File) (
+func (b *Backup) fetch(ctx context.Context, a *reader, l *backup.Life, at backup.At, since time.Time, f disk.File) (
 	backup.Mark, error) {
-	d := &download{File: f, name: db.Name}
+	d := &download{File: f, name: l.Name}
 	b.downloads.Store(d, nil)
 	defer b.downloads.Delete(d)
-	reached, err := a.packs.Restore(ctx, db, at, since, d)
-	return db.Mark(reached), unreadable(err)
+	reached, err := a.packs.Restore(ctx, l.Database, at, since, d)
+	return l.Mark(reached), unreadable(err)
 }
 
 func (b *Backup) progressHere(context.Context, rpc.None) (all []Progress, _ error) {

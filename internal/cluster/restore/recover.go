@@ -202,12 +202,6 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 	}
 	err = r.installRevocations(ctx, latest)
 	r.checkSequels()
-	r.later = []json.RawMessage{rootParts(latest)[migrationsPart]}
-	for _, s := range r.sequels {
-		if s.own {
-			r.later = append(r.later, rootParts(s.lists)[migrationsPart])
-		}
-	}
 	if r.parts = rootParts(lists); r.parts == nil {
 		r.note("the list of migrations and holds is lost; hold and migrate again, and repeat any `feed on --all`")
 	}

@@ -214,7 +214,15 @@ func (b *Backup) bookmark(ctx context.Context, db directory.Entry) (string, erro
 		return "", nil
 	}
 	index, _, err := remote.AtLeader(ctx, b.o.Groups, route.Route{Group: db.Group, Nodes: db.Nodes}, callApplied, db.Group)
-	return backup.Bookmark{Group: db.Group, Index: index}.String(), err
+	return b.bookmarkAt(db.Group, index), err
+}
+
+// bookmarkAt needs no store. One from a node that has no key yet may be refused later, but names no other state.
+func (b *Backup) bookmarkAt(group, index uint64) string {
+	if s := b.saving.Load(); s != nil && s.Archive() != nil {
+		return s.Archive().Bookmark(group, index).String()
+	}
+	return backup.Bookmark{Group: group, Index: index}.String()
 }
 
 // appliedHere returns an index that no acknowledged write is beyond.

@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // DefaultKeep is how long history is to be kept, unless the operator says.
@@ -135,7 +136,11 @@ func (b *Backup) archiveIn(ctx context.Context, bucket store.Location, current s
 			return nil, false, err
 		}
 	}
-	a, err := backup.Create(ctx, bucket, b.o.Secret)
+	create, v := backup.Create, b.View()
+	if parted := len(v.Parted) > 0 || b.parts(v.Backup, conflict); parted && v.Allows(format.Fifth) {
+		create = backup.CreateBranch
+	}
+	a, err := create(ctx, bucket, b.o.Secret)
 	return a, true, err
 }
 

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -78,6 +79,21 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 	return missed, nil
 }
 
+// findLaterMigrations gathers all that the cluster has saved of them since, beginning with the archive's last list.
+func (r *recovery) findLaterMigrations(ctx context.Context, latest []*backup.List) (damage error) {
+	for _, s := range append([]sequel{{Catalog: r.from.Catalog, lists: latest, own: true}}, r.sequels...) {
+		if !s.own {
+			continue
+		}
+		postscripts, err := s.Postscripts(ctx)
+		if unlessDamaged(err) != nil {
+			return err
+		}
+		r.later, damage = slices.Concat(r.later, []json.RawMessage{rootParts(s.lists)[migrationsPart]}, postscripts), cmp.Or(damage, err)
+	}
+	return damage
+}
+
 // missesRevocations reports whether an archive has been left, unless the operator says that it has missed none.
 func (r *recovery) missesRevocations(ctx context.Context, a backup.Catalog, view *backup.PackView) (bool, error) {
 	if r.request.KeepTokens {
@@ -92,7 +108,10 @@ const withoutRestrictions = "every database needs new tokens, and no migration i
 // installRevocations takes the latest, even for an earlier time, so that no token comes back to life.
 func (r *recovery) installRevocations(ctx context.Context, latest []*backup.List) error {
 	missed, err := r.findSequels(ctx, latest)
-	if err != nil {
+	if err == nil {
+		err = r.findLaterMigrations(ctx, latest)
+	}
+	if missed = missed || errors.Is(err, backup.ErrDamaged); unlessDamaged(err) != nil {
 		return unreadable(err)
 	}
 	var revoked auth.Revoked
