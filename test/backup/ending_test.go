@@ -105,3 +105,11 @@ func TestARecoveryNamesTheArchiveInWhichItsClusterWentOn(t *testing.T) {
 	s.destroy().want(3, next, "backup recover --lost-at unknown --from", first)
 	s.sibling().want(0, "Recovered 1 of 1", "backup recover --at "+before, "--from", first)
 }
+
+func TestARehearsalNeedsNoTimeOfLoss(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.sibling().want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+}

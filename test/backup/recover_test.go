@@ -201,7 +201,7 @@ func TestARecoveryResumesAfterItsNodeDies(t *testing.T) {
 	s.start()
 	s = s.destroy()
 	n, recovery := s.Nodes[0], struct{ Done int }{}
-	s.must(n.Admin(http.MethodPost, "/v1/backup/recover", map[string]string{"from": s.bucket.URL}, nil))
+	s.must(n.Admin(http.MethodPost, "/v1/backup/recover", map[string]string{"from": s.bucket.URL, "lost_at": "unknown"}, nil))
 	for recovery.Done == 0 {
 		s.must(n.Admin(http.MethodGet, "/v1/backup/recover", nil, &recovery))
 	}

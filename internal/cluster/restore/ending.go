@@ -29,7 +29,7 @@ type Request struct {
 	// At is a time, or empty for the latest state.
 	At string `json:"at"`
 	// LostAt is a time until which the archive's cluster is known to have run, or LostAtUnknown. Without it or At, a
-	// recovery is never Complete.
+	// recovery is Complete only beside a cluster that is alive.
 	LostAt string `json:"lost_at,omitempty"`
 	// KeepTokens is the operator's word that nothing was restricted after the cluster had left the archive.
 	KeepTokens bool `json:"keep_tokens,omitempty"`
@@ -51,16 +51,27 @@ func (q Request) times() (at backup.At, lostAt time.Time, err error) {
 	return at, lost.Time, nil
 }
 
-// readRecord precedes all listings. Beside a cluster that is alive, it waits until that has covered the recovery's time.
+// readRecord precedes all listings. Beside a cluster that may be alive, it waits until that has covered the recovery's
+// time, or has shown that it is not lost at all.
 func (r *recovery) readRecord(ctx context.Context) (err error) {
-	for r.record, err = r.from.Record(ctx); err == nil && r.record.MayYetCover(r.at.Time); r.record, err = r.from.Record(ctx) {
+	awaited := r.at.Time
+	if r.lacksTimeOfLoss() {
+		awaited = r.Started
+	}
+	if r.record, err = r.from.Record(ctx); err != nil {
+		return err
+	}
+	first := r.record.Latest()
+	for ; err == nil && r.record.MayYetCover(awaited); r.record, err = r.from.Record(ctx) {
 		if !work.Sleep(ctx, lookEvery) {
 			return ctx.Err()
 		}
 	}
-	r.listed = time.Now()
+	r.listed, r.rehearses = time.Now(), err == nil && r.record.Latest().After(first)
 	return err
 }
+
+func (r *recovery) lacksTimeOfLoss() bool { return r.at.Latest() && r.request.LostAt == "" }
 
 // checkEnding settles up to when the databases must be saved, and notes what keeps the archive from showing that they are.
 // It is given the lists of the recovery's time, and the latest.
@@ -86,7 +97,7 @@ func (r *recovery) checkEnding(ctx context.Context, lists, latest []*backup.List
 	case r.at.Latest() && r.record.Kept:
 		r.needed = r.record.LastAlive(view).Add(-silenceAllowed)
 	}
-	if r.at.Latest() && r.request.LostAt == "" {
+	if r.lacksTimeOfLoss() && !r.rehearses {
 		r.note("it is not known until when the cluster ran, and any write after %s would be missing; repeat this with "+
 			"--lost-at TIME, or with --lost-at %s to take the archive as it is", alive.Format(time.RFC3339), LostAtUnknown)
 	}

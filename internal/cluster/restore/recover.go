@@ -44,6 +44,7 @@ type Recovery struct {
 	State   string    `json:"state"`
 	From    string    `json:"from"`
 	Started time.Time `json:"started"`
+	LostAt  string    `json:"lost_at,omitempty"`
 	// Alive is when the archive last heard from its cluster, if that has beaten.
 	Alive time.Time `json:"alive,omitzero"`
 	// Whole is the time before which every acknowledged write is known to be in the archive, if that says.
@@ -82,8 +83,10 @@ type recovery struct {
 	sequels           []sequel
 	// outdated says that the cluster has left the archive.
 	outdated bool
-	request  Request
-	record   *backup.Record
+	// rehearses says that the archive has been seen to grow, so that its cluster is alive.
+	rehearses bool
+	request   Request
+	record    *backup.Record
 	// lostAt is zero unless the operator has given a time. All writes before needed must be in the archive.
 	lostAt, needed time.Time
 
@@ -151,7 +154,7 @@ func (b *Backup) Recover(ctx context.Context, q Request) (*Recovery, error) {
 		return nil, refusal(err)
 	}
 	r := &recovery{Backup: b, from: &reader{a.Catalog(), a.Packs(nil)}, at: at, Recovery: Recovery{
-		State: Running, From: a.Location().String(), Started: time.Now().UTC(), Problems: []string{},
+		State: Running, From: a.Location().String(), Started: time.Now().UTC(), LostAt: q.LostAt, Problems: []string{},
 	}}
 	r.lostAt, r.request = lostAt, q
 	previous := b.recovery.Load()
@@ -159,6 +162,8 @@ func (b *Backup) Recover(ctx context.Context, q Request) (*Recovery, error) {
 	case last == nil:
 	case last.State == Running && last.From != r.From:
 		return nil, fmt.Errorf("%w: a recovery from %s is running", outcome.ErrRefused, last.From)
+	case last.State == Running && last.LostAt != q.LostAt:
+		return nil, fmt.Errorf("%w: a recovery with another --lost-at is running; repeat this once it has ended", outcome.ErrRefused)
 	case last.State == Running:
 		return last, r.checkMoment(b.View().Topology)
 	}
