@@ -2,6 +2,7 @@ package database
 
 import (
 	"bytes"
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -92,6 +93,28 @@ func TestAStreamWhosePragmaWasRefusedNeedsItsOwnOn(t *testing.T) {
 	c.expect("SQLITE_CONSTRAINT 1", "DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")
 	c.expect("ok", keysOn)
 	c.expect("ok 0", "DELETE FROM p WHERE id = 1", "SELECT count(*) FROM c")
+}
+
+func TestAMissedOffIsRememberedUntilAnOn(t *testing.T) {
+	h := newFamily(t, "CASCADE")
+	later := func() {
+		for i := range 3 { // old rows go as new ones are recorded
+			h.age(time.Hour)
+			h.expect("1", "SELECT count(*) FROM c")
+			h.keyed(rand.Text()).expect("ok ok", "UPDATE p SET name = 'b'", closeStream)
+			if i == 1 {
+				h.depose(multiraft.ErrNotApplied, false)
+			}
+		}
+	}
+	h.expect("SQLITE_MISUSE ok", keysOff, closeStream)
+	h.age(time.Hour)
+	h.expect("SQLITE_CONSTRAINT", "DELETE FROM p")
+	later()
+	h.expect("SQLITE_CONSTRAINT", "DELETE FROM p")
+	h.expect("ok ok", keysOn, closeStream)
+	later()
+	h.expect("ok 0", "DELETE FROM p", "SELECT count(*) FROM c")
 }
 
 func TestAnOnCountsWhileAnotherStreamWrites(t *testing.T) {

@@ -115,7 +115,7 @@ func (x *executor) keysWord() sqlite.KeysWord {
 }
 
 func (t *tenant) noteKeysWord(j *job, word sqlite.KeysWord, k *keys.Table) error {
-	return t.clients.Note(j.Token.Digest, word, k, t.m.now(), t.m.options.KeyLifetime)
+	return t.clients.Note(j.Token, word, k, t.m.now(), t.m.options.KeyLifetime)
 }
 
 // recordKeysWord comes after a call on the writer. mayWrite needs the connection to be in no transaction. What cannot

@@ -39,7 +39,7 @@ func TestARehearsalReadsThePagesOfTheKeyIndexAndLittleElse(t *testing.T) {
 	}
 	defer conn.Close()
 	k := keys.ForWriter(&h.m.keys, conn, new(pages.Head), nil)
-	if _, _, err := k.FindNote("none"); err != nil || k.Memory() != 32*calls { // which only loads the index
+	if _, err := k.FindNote("none", 0); err != nil || k.Memory() != 32*calls { // which only loads the index
 		t.Fatal(k.Memory(), err)
 	}
 	if !maps.Equal(rehearsed.read, indexed.read) || int64(len(rehearsed.read))*4096 > file.Size()/8 {

@@ -117,7 +117,7 @@ func (t *Table) compare(id int64, check uint64, c Call) (m Match, result []byte,
 			m = SameBody
 			result, readable = Expand(r.response, maxRecorded*t.options.MaxResultSize)
 		}
-		late = t.resultExpired(row.Column(1).Int, r)
+		late = t.resultExpired(row.Column(1).Int, r) && !r.lasts()
 	}, sqlite.Int(id))
 	if err == nil && late {
 		if kept, err := t.keptForStaging(id); !kept || err != nil {

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"time"
@@ -64,6 +65,7 @@ func (t *Table) expire(now int64) error {
 func (t *Table) retire(lastID, lastAt, now int64) (at int64, more bool, err error) {
 	var last int64
 	var fingerprints []spent.Fingerprint
+	var notes []lastingNote
 	rows, alive := 0, false
 	err = t.query(oldestKeys, func(row *sqlite.Stmt) {
 		if alive {
@@ -79,12 +81,18 @@ func (t *Table) retire(lastID, lastAt, now int64) (at int64, more bool, err erro
 		}
 		switch r, ok := parseRecord(row.Column(3).Bytes); {
 		case !ok: // a summary
+		case r.lasts() && t.head != nil:
+			r.response = bytes.Clone(r.response)
+			notes = append(notes, lastingNote{id, hash, r})
 		case hash == 0:
 			fingerprints = append(fingerprints, spent.Of(r.check, uint64(id)))
 		default:
 			fingerprints = append(fingerprints, spent.Of(hash, r.check))
 		}
 	}, sqlite.Int(lastAt), sqlite.Int(lastID), sqlite.Int(expiryBatch))
+	if err == nil {
+		err = t.renew(notes, now) // first, while the rows that may outdate them are there
+	}
 	if err == nil && rows > 0 {
 		err = t.query(deleteKeys, nil, sqlite.Int(last))
 	}

@@ -14,7 +14,7 @@ import (
 
 // A program may ignore the refusal of its PRAGMA foreign_keys = OFF, or go on after a script has failed ahead of its ON.
 // Its next calls have the bytes of a cascade that is meant. So the database notes that the token has missed an OFF, and
-// refuses its actions: until it says ON, and for the lifetime of a key's result at most. To outlast its leader, the note
+// refuses its actions: until it says ON, or expires. To outlast its leader, the note
 // is recorded under a key that no header can carry.
 
 func noteKey(token auth.Digest) string {
@@ -73,6 +73,8 @@ func (g *Guard) ActionRefusal(saidOn bool, m *Memory, k *keys.Table, now time.Du
 type pendingWord struct {
 	word  sqlite.KeysWord
 	until time.Duration
+	// expiry is its token's, if it is a KeysMissed.
+	expiry time.Time
 	// before is the first row of keys that an ON does not take back, since another leader may write that later.
 	before int64
 }
@@ -82,9 +84,8 @@ func (w pendingWord) overrides(row int64) bool {
 	return w.word == sqlite.KeysMissed || w.word == sqlite.KeysOn && row != 0 && row < w.before
 }
 
-func recordedOff(k *keys.Table, key string) (row int64, err error) {
-	_, row, err = k.FindNote(key, byte(sqlite.KeysMissed))
-	return row, err
+func recordedOff(k *keys.Table, key string) (row int64, _ error) {
+	return k.FindNote(key, byte(sqlite.KeysMissed))
 }
 
 func (m *Memory) hasMissedOff(key string, k *keys.Table, now time.Duration) (bool, error) {
@@ -99,12 +100,15 @@ func (m *Memory) hasMissedOff(key string, k *keys.Table, now time.Duration) (boo
 }
 
 // Note takes a [Guard.KeysWord] other than NoWord, and the keys as its call has seen them.
-func (m *Memory) Note(token auth.Digest, word sqlite.KeysWord, k *keys.Table, now, lifetime time.Duration) (err error) {
+func (m *Memory) Note(token auth.Identity, word sqlite.KeysWord, k *keys.Table, now, lifetime time.Duration) (err error) {
 	w := pendingWord{word: word, until: now + lifetime}
 	if word == sqlite.KeysOn {
 		if w.before, err = k.NextRow(); err != nil {
 			return err
 		}
+	} else {
+		w.expiry = expiryOf(token)
+		w.until = now + max(lifetime, time.Until(w.expiry))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -112,8 +116,16 @@ func (m *Memory) Note(token auth.Digest, word sqlite.KeysWord, k *keys.Table, no
 	if m.pending == nil {
 		m.pending = map[string]pendingWord{}
 	}
-	m.pending[noteKey(token)] = w
+	m.pending[noteKey(token.Digest)] = w
 	return nil
+}
+
+// expiryOf gives the callers of an insecure cluster the lifetime of an ordinary token.
+func expiryOf(token auth.Identity) time.Time {
+	if token.ExpiresAt == 0 {
+		return time.Now().Add(auth.DefaultTTL)
+	}
+	return time.UnixMicro(token.ExpiresAt - token.Skew)
 }
 
 // HasUnrecorded reports whether Record has anything to look at.
@@ -132,7 +144,7 @@ func (m *Memory) Record(k *keys.Table, now time.Duration) error {
 	for _, key := range slices.Sorted(maps.Keys(pending)) {
 		row, err := recordedOff(k, key)
 		if w := pending[key]; err == nil && now < w.until && w.overrides(row) {
-			err = k.RecordNote(key, byte(w.word))
+			err = k.RecordNote(key, byte(w.word), w.expiry)
 		}
 		if err != nil {
 			return err
