@@ -39,8 +39,13 @@ func (g *Groups) Entry(ctx context.Context, name string) (directory.Entry, error
 
 // Find is Locate for the router's cache. While the name changes shards, the route may be a deleted database's.
 func (g *Groups) Find(ctx context.Context, name string) (route.Route, error) {
-	e, err := g.entry(ctx, name, g.directory.Find)
+	e, err := g.FindEntry(ctx, name)
 	return route.Route{Group: e.Group, Nodes: e.Nodes}, err
+}
+
+// FindEntry is to Entry what Find is to Locate.
+func (g *Groups) FindEntry(ctx context.Context, name string) (directory.Entry, error) {
+	return g.entry(ctx, name, g.directory.Find)
 }
 
 func (g *Groups) entry(ctx context.Context, name string, read func(context.Context, string) (directory.Entry, error)) (

@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // revokeBehindACut fails the test if a revocation succeeds while some of the nodes behind a cut go on taking its token.
@@ -114,4 +115,48 @@ func TestEveryNodeMayBeRunningADatabasesRead(t *testing.T) {
 			t.Errorf("%d of the other nodes have heard of a revocation", told.Load())
 		}
 	})
+}
+
+// stallSplit kills the root's cell while a shard of another is being split, and returns a node and the names of that one.
+func (w *world) stallSplit() (p *process, names []string) {
+	all, v := w.fill(60), w.topology()
+	w.settle()
+	far := 3 - v.Root.Cell
+	names = slices.DeleteFunc(all, func(name string) bool { return v.CellFor(name) != far })
+	copying, p := w.delaySQL("INSERT OR IGNORE INTO databases", 30*time.Second), w.running(w.cell(far)[0])
+	must(w.t, p.node.MoveToCell(p.ctx, names[0], far)) // to pin a name splits its shard
+	w.eventually("rows are being copied", func() error {
+		if copying.Load() == 0 {
+			return errors.New("none is")
+		}
+		return nil
+	})
+	w.kill(w.cell(v.Root.Cell)...)
+	w.slowSQL.Store(nil)
+	time.Sleep(time.Minute)
+	return p, names
+}
+
+func TestACellMakesTokensWhileTheRootsCellDiesInASplit(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 10, func(w *world) {
+		p, names := w.stallSplit()
+		for _, name := range names {
+			if _, err := p.node.TokenEpoch(p.ctx, name); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+func TestACellDeletesItsDatabasesWhileTheRootsCellDiesInASplit(t *testing.T) {
+	t.Parallel()
+	var refused error
+	simulate(t, 1, 10, func(w *world) {
+		p, names := w.stallSplit()
+		for i := 0; i < len(names) && refused == nil; i++ {
+			refused = p.node.Delete(p.ctx, cluster.Ref{Name: names[i]})
+		}
+	})
+	knownbug.Expect(t, "split-stops-a-healthy-cell", refused)
 }

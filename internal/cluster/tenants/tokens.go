@@ -42,6 +42,10 @@ func (t *Tenants) cutoff(ctx context.Context, db Ref) (route.Route, int64, error
 	if err != nil {
 		return route.Route{}, 0, err
 	}
+	return t.cutoffOf(ctx, e)
+}
+
+func (t *Tenants) cutoffOf(ctx context.Context, e directory.Entry) (route.Route, int64, error) {
 	r := route.Route{Group: e.Group, Nodes: e.Nodes}
 	config, _, err := t.groups.Confirm(ctx, r)
 	if err == nil && config.Settings.NotBefore < e.NotBefore {
@@ -50,13 +54,23 @@ func (t *Tenants) cutoff(ctx context.Context, db Ref) (route.Route, int64, error
 		}
 	}
 	cutoff := max(config.Settings.NotBefore, e.NotBefore, t.members.View().Floor)
-	return r, cutoff, t.janitor.Deleted(ctx, db.Name, r, err)
+	return r, cutoff, t.janitor.Deleted(ctx, e.Name, r, err)
 }
 
 // TokenEpoch returns what binds a token to a database as it is now. No other database has the same,
 // and nor has this one once its tokens are revoked.
+//
+// It does not wait for a split of the name's shard. The group has every revocation that has succeeded, and knows whether it
+// has been deleted. Only then is the row asked for again, since the name may have passed on.
 func (t *Tenants) TokenEpoch(ctx context.Context, name string) (int64, error) {
-	_, cutoff, err := t.cutoff(ctx, Ref{Name: name})
+	e, err := t.groups.FindEntry(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	_, cutoff, err := t.cutoffOf(ctx, e)
+	if errors.Is(err, outcome.ErrNotFound) || errors.Is(err, multiraft.ErrNoGroup) {
+		_, cutoff, err = t.cutoff(ctx, Ref{Name: name})
+	}
 	return cutoff, err
 }
 
