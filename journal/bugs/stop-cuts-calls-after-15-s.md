@@ -1,6 +1,6 @@
 # A stop leaves calls unanswered that take over 15 s
 
-Status: open
+Status: fixed
 
 **Found by.** The tester who records clients' requests, once. The tester of the last fixes traced it.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `requestLimit` in `internal/node` is shorter than a call's own limit of 30 s.
 
-**Left to try.** Wait for each call's own limit, or answer it before the connection closes. Neither was attempted.
+**Fix.** After 15 s a stop goes on waiting only while SQL calls are in flight, for 55 s in all. A client that is merely slow to send or read still holds it up for 15 s at most.
 
-**Test.** `faults.TestAStopAnswersACallThatUsesAllOfItsTime`, expected to fail.
+**Test.** `faults.TestAStopAnswersACallThatUsesAllOfItsTime`.
+
+**Cost.** Such a stop takes longer. The files in `deploy/` allow 120 s.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestAStopAnswersACallThatUsesAllOfItsTime(t *testing.T) {
@@ -21,9 +20,7 @@ func TestAStopAnswersACallThatUsesAllOfItsTime(t *testing.T) {
 	}()
 	time.Sleep(2 * time.Second) // for the node to accept it
 	n.Terminate()
-	unanswered := <-ended
-	if harness.Code(unanswered) != "" {
-		unanswered = nil
+	if err := <-ended; harness.Code(err) == "" {
+		t.Errorf("the call got no answer: %v", err)
 	}
-	knownbug.ExpectRace(t, "stop-cuts-calls-after-15-s", unanswered)
 }

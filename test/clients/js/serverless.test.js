@@ -64,7 +64,8 @@ test("the compat API neither swaps named arguments nor empties children", async 
   await db.batch([insert, "INSERT INTO c VALUES (1)"], "write");
   const children = async () => (await db.execute("SELECT * FROM c WHERE p IN (?, ?)", [1, 2])).rows.length;
   await assert.rejects(db.migrate(["DELETE FROM p", "INSERT INTO p VALUES (1, 'cash')"]), /migrate\(\)/);
+  await assert.rejects(db.batch(["DELETE FROM p WHERE id = 1"], "write"), /"deferred"/);
   assert.equal(await children(), 1);
-  await db.batch(["DELETE FROM p WHERE id = 1"], "write");
+  await db.batch(["DELETE FROM p WHERE id = 1"], "deferred");
   assert.equal(await children(), 0);
 });
