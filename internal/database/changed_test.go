@@ -45,6 +45,7 @@ func TestTheRowIDOfAnInsertThatAddedNoRowIsNotStored(t *testing.T) {
 	const upsert = "INSERT INTO t (rowid, a) VALUES (1, 1) ON CONFLICT DO UPDATE SET a = a;"
 	h.expect("SQLITE_MISUSE ok", sequence(upsert+storesRowID), closeStream)
 	h.expect("1", all)
+	h.client().expectFrom(stock.GoDriver, "ok SQLITE_MISUSE", "UPDATE t SET a = 1", readsRowID)
 }
 
 func TestAKeyKeepsItsClientsGuardsAndOutlastsItsBaton(t *testing.T) {

@@ -68,3 +68,11 @@ func TestTheServerlessClientsMigrationSetsOffNoAction(t *testing.T) {
 		h.expect(map[bool]string{true: "1", false: "0"}[refused], "SELECT count(p) FROM c")
 	}
 }
+
+func TestNorDoesItOnACursor(t *testing.T) {
+	t.Parallel()
+	h := newFamily(t, "CASCADE")
+	const batch = `{"batch":{"steps":[{"stmt":{"sql":"BEGIN IMMEDIATE"}},{"stmt":{"sql":"DELETE FROM p"}},{"stmt":{"sql":"COMMIT"}},{"stmt":{"sql":"SELECT 1"}}]}}`
+	<-h.submit(Call{Kind: Cursor, Body: stock.Serverless.Sign([]byte(batch))})
+	h.expect("1", "SELECT count(*) FROM c")
+}

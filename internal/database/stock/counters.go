@@ -66,9 +66,10 @@ func (c *Call) hasOneStatement() bool {
 
 // mayReadCounter errs towards yes.
 func mayReadCounter(sql []byte) bool {
-	sql = bytes.ToLower(sql)
-	return bytes.Contains(sql, []byte("last_insert_rowid")) || bytes.Contains(sql, []byte("changes"))
+	return bytes.Contains(bytes.ToLower(sql), []byte("last_insert_rowid")) || namesChanges(sql)
 }
+
+func namesChanges(sql []byte) bool { return bytes.Contains(bytes.ToLower(sql), []byte("changes")) }
 
 const counterLost = "last_insert_rowid(), changes() or total_changes(), here or in a view, trigger or default, would give 0, " +
 	"since this stream is new, and knows nothing of what earlier calls wrote. Send both statements in one batch, script or " +
@@ -78,6 +79,14 @@ var (
 	errCounterLost    = &sqlite.Error{Code: CodeMisuse, Message: counterLost + ". A connection of Flotilla's Go or Python client keeps them"}
 	errGosCounterLost = GoDriver.refusal(counterLost)
 )
+
+// readsChanges errs towards yes. It looks at a call once, however many statements ask.
+func (g *Guard) readsChanges() bool {
+	if g.namesChanges == nil {
+		g.namesChanges = new(namesChanges(g.call.Body))
+	}
+	return *g.namesChanges
+}
 
 // lostCounters returns those that a statement may not read.
 func (g *Guard) lostCounters(s *sqlite.Stmt, inScript bool) (lost sqlite.LostCounters) {
@@ -89,7 +98,10 @@ func (g *Guard) lostCounters(s *sqlite.Stmt, inScript bool) (lost sqlite.LostCou
 	unaware := hidden && !c.changed // wrappers read both after any write
 	isHeld := !hidden && !g.call.Closes && g.conn.Autocommit()
 	mayStore := !s.ReadOnly() && !isHeld
-	lost.RowID = (mayStore && hidden || (unaware || mayStore) && !c.inserted) && g.conn.LastInsertRowID() == 0
+	if g.conn.LastInsertRowID() == 0 {
+		readsAlone := hidden && s.ReadOnly() && c.changed && !c.inserted && !g.readsChanges()
+		lost.RowID = mayStore && hidden || (unaware || mayStore) && !c.inserted || readsAlone
+	}
 	lost.Changes = unaware && s.TotalChanges() == 0
 	lost.Total = lost.Changes && !inScript && g.conn.Autocommit() && g.call.hasOneStatement()
 	if lost.Refusal = errCounterLost; g.call.Client == GoDriver {

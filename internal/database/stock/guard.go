@@ -37,12 +37,13 @@ type Guard struct {
 	conn      *sqlite.Conn
 	continues bool // a transaction that was open before the call
 	// doomed is the call's intent, if its stream is not going to last.
-	doomed     Intent
-	refusedOff bool // a request was refused, and the call has a PRAGMA foreign_keys = OFF
-	changed    bool // the call has had an INSERT, an UPDATE or a DELETE
-	missedNone bool // its token has been found to have no note of a missed OFF
-	counters   counters
-	own        ownCall // in place of all that, for our own client
+	doomed       Intent
+	refusedOff   bool // a request was refused, and the call has a PRAGMA foreign_keys = OFF
+	changed      bool // the call has had an INSERT, an UPDATE or a DELETE
+	missedNone   bool // its token has been found to have no note of a missed OFF
+	counters     counters
+	namesChanges *bool   // see readsChanges
+	own          ownCall // in place of all that, for our own client
 }
 
 // Begin comes before a call runs on a connection. txn is the transaction that it continues, or nil.

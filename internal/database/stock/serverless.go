@@ -36,8 +36,8 @@ func actionInMigration(key string) error {
 }
 
 // mayMigrate reports whether the call may be its migrate(). That is batch(..., "write"), with foreign keys on, whereas
-// @libsql/client turns them off.
+// @libsql/client turns them off. Release 1.4.0 sends it to a cursor.
 func (g *Guard) mayMigrate() bool {
 	steps := g.call.Pipeline.Requests[0].Steps
-	return g.call.Client == Serverless && !g.call.Stream.OnCursor && len(steps) > 0 && string(steps[0].Stmt.SQL) == "BEGIN IMMEDIATE"
+	return g.call.Client == Serverless && len(steps) > 0 && string(steps[0].Stmt.SQL) == "BEGIN IMMEDIATE"
 }
