@@ -24,10 +24,8 @@ package identity
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
@@ -97,8 +95,7 @@ type Self struct {
 	refused  bool
 	refusals []refusalWait
 	// logLow says that the log has no room for each step of the peers' standings.
-	logLow  bool
-	allowed format.Version
+	logLow bool
 }
 
 // New returns a Self that has no identity until [Self.Boot]. It calls retire once it is known that the
@@ -153,7 +150,6 @@ func (s *Self) Boot(store Store, witnessed []byte) (err error) {
 	if err := errors.Join(s.loadKeepers(), s.loadExposure(), s.loadHearsay()); err != nil {
 		return fmt.Errorf("reading the node's keepers: %w", err)
 	}
-	s.keepers.promised = s.history.Position
 	s.sealed, s.sealedDeclared, s.start.history = s.history.Standing, s.declared, s.history
 	return nil
 }
@@ -218,8 +214,7 @@ func (s *Self) SetLogLow(logLow bool) {
 
 // Busy reports whether something waits for the next tick.
 func (s *Self) Busy() bool {
-	firming := s.keepers.stored < s.keepers.toStore || slices.ContainsFunc(s.peers, s.owesFirmness)
-	return s.unsaved || firming || s.Pending() || s.keepers.proposed != nil || len(s.refusals) > 0
+	return s.unsaved || s.Pending() || s.keepers.proposed != nil || len(s.refusals) > 0
 }
 
 // Urgent reports whether something cannot wait for the write of the log that it brings.
@@ -231,10 +226,7 @@ func (s *Self) Urgent() bool { return s.keeping || s.changed && s.Admitted() }
 // would keep each other writing for ever. Nor does any before the node is admitted: it has promised
 // nothing yet, and an old copy of a disk must leave no trace that would tell against the real one.
 func (s *Self) BeforeSeal(aboutGroups bool) {
-	promises := aboutGroups || s.changed || s.refused
-	due := func(p *Peer) bool { return (p.waits || !s.logLow) && s.owesFirmness(p) }
-	moves := s.Admitted() && (promises || slices.ContainsFunc(s.peers, due))
-	if s.sealed = s.history.Standing; moves {
+	if s.sealed = s.history.Standing; (aboutGroups || s.changed || s.refused) && s.Admitted() {
 		s.refused = false
 		var first bool
 		if s.sealed, first = s.history.Next(s.boot, s.skipTo); first {
@@ -243,20 +235,14 @@ func (s *Self) BeforeSeal(aboutGroups bool) {
 		if s.store.SetMeta(metaStanding, s.sealed.Append(nil)); s.changed {
 			s.sealedDeclared, s.changed = s.saveKeepers(), false
 		}
-		if promises {
-			s.keepers.promised = s.sealed.Position
-		}
 	}
 	s.unsaved, s.keeping = false, false
 	for _, p := range s.peers {
 		now := p.record.Current()
 		sameBoot := now.Incarnation == p.sealed.Incarnation && now.Boot == p.sealed.Boot
-		if moves && s.owesFirmness(p) {
-			p.next, p.nextAt, s.keepers.toStore = now.Position, s.sealed.Position, s.sealed.Position
-		}
 		switch {
 		case !p.unsaved:
-		case aboutGroups || moves && p.nextAt != 0 || p.waits || !sameBoot:
+		case aboutGroups || p.waits || !sameBoot:
 			s.savePeer(p)
 		case s.logLow:
 		case s.loop.Since(p.unsavedAt) < loop.Tick:
@@ -273,7 +259,7 @@ func (s *Self) AfterSync() {
 	s.history.Boot, s.history.Position, s.declared = s.sealed.Boot, s.sealed.Position, s.sealedDeclared
 	hurried := s.loop.Now() < s.keepers.hurryUntil || s.keepers.before != nil || s.keepers.counted < s.marks.sharedAt
 	for _, p := range s.peers {
-		p.ping = p.ping || p.waits && p.durable != p.sealed || s.keepers.awaitsStore(p) && s.keepers.awaits(p)
+		p.ping = p.ping || p.waits && p.durable != p.sealed
 		p.durable, hurried = p.sealed, hurried || p.hurries && p.Presence != Away
 	}
 	if s.keepers.count(); hurried {

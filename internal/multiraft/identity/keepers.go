@@ -32,9 +32,6 @@ type keepers struct {
 
 	// counted is the last position that counts, and wanted the last that somebody waits for.
 	counted, wanted uint64
-	// promised is the last that has moved for a reason of the node's own. Those after it are for firm.go, as are
-	// stored and toStore: the last that enough keepers have on disk, and the last that they must.
-	promised, stored, toStore uint64
 	// asked numbers the last request for an echo, and echoed the last that enough keepers have answered.
 	asked, echoed uint64
 	// unsent says that no frame has carried asked yet, so that another read may share it.
@@ -91,23 +88,20 @@ func (ks *keepers) suffices(l list) bool {
 // reached returns the last position that enough of a list have on disk, and the last request that
 // enough have echoed.
 func (ks *keepers) reached(l list) (kept, echoed uint64) {
-	return ks.lastOf(l, ks.s.history.Position, func(k keeper) uint64 { return k.kept }),
-		ks.lastOf(l, ks.asked, func(k keeper) uint64 { return k.echoed })
-}
-
-// lastOf returns the highest value that enough of a list have told, or own if none need tell.
-func (ks *keepers) lastOf(l list, own uint64, told func(keeper) uint64) uint64 {
-	by, left := [3]uint64{own}, 0
+	keptBy, echoedBy := [3]uint64{ks.s.history.Position}, [3]uint64{ks.asked}
+	rank := func(by *[3]uint64, value uint64) { by[1], by[2] = max(by[1], value), max(by[2], min(by[1], value)) }
+	left := 0
 	for _, k := range l {
 		if ks.s.givenUp(k) {
 			continue
 		}
 		if left++; l.heeds(k) {
-			by[1], by[2] = max(by[1], told(k)), max(by[2], min(by[1], told(k)))
+			rank(&keptBy, k.kept)
+			rank(&echoedBy, k.echoed)
 		}
 	}
 	need := min(width(len(l)), left)
-	return by[need]
+	return keptBy[need], echoedBy[need]
 }
 
 // count brings counted and echoed up to date.
@@ -126,10 +120,7 @@ func (ks *keepers) count() {
 			ks.s.unsaved = true
 		}
 	}
-	if kept = ks.s.marks.share(kept); max(kept, ks.counted) >= ks.promised {
-		kept = max(kept, ks.s.history.Position)
-	}
-	ks.advanceFirmness()
+	kept = ks.s.marks.share(kept)
 	if ks.echoed = max(ks.echoed, echoed); kept > ks.counted {
 		ks.counted, ks.movedAt = kept, ks.s.loop.Now()
 		for _, p := range ks.s.peers {
@@ -140,7 +131,7 @@ func (ks *keepers) count() {
 
 // hear takes a header's part in all this, for both directions.
 func (ks *keepers) hear(p *Peer, h *wire.Header) {
-	kept, stored, echoed, wasAdmitted := p.kept, p.stored, p.echoed, p.admitted
+	kept, echoed, wasAdmitted := p.kept, p.echoed, p.admitted
 	p.admitted = p.admitted || h.Flags&wire.FlagStarting == 0 // a node that stops sets the flag again
 	if p.admitted && !ks.s.doubted(h) && !slices.Contains(p.passed, p.Incarnation()) {
 		p.passed = append(p.passed, p.Incarnation())
@@ -148,13 +139,10 @@ func (ks *keepers) hear(p *Peer, h *wire.Header) {
 	if h.Kept > p.overruled.Position {
 		p.kept = max(p.kept, h.Kept)
 	}
-	if onDisk := max(h.Kept, h.Stored); onDisk > p.overruled.Position {
-		p.stored = max(p.stored, onDisk)
-	}
 	if p.counted = max(p.counted, h.Counted); h.Echoed <= ks.asked && h.Echoed > ks.s.boot>>1 {
 		p.echoed = max(p.echoed, h.Echoed)
 	}
-	if p.kept != kept || p.stored != stored || p.echoed != echoed || p.admitted != wasAdmitted {
+	if p.kept != kept || p.echoed != echoed || p.admitted != wasAdmitted {
 		ks.s.endExposure(p)
 		if ks.count(); ks.proposed != nil && ks.s.Admitted() {
 			ks.review()
@@ -165,7 +153,7 @@ func (ks *keepers) hear(p *Peer, h *wire.Header) {
 		p.asked, p.ping = h.Asked, true
 	}
 	if p.waits = h.Flags&wire.FlagKeep != 0; p.waits {
-		ks.s.keeping = ks.s.keeping || p.unsaved || ks.s.owesFirmness(p)
+		ks.s.keeping = ks.s.keeping || p.unsaved
 		p.ping = p.ping || p.durable == h.Sender // the answer may have been lost
 	}
 	if p.hurries = h.Flags&wire.FlagHurry != 0; p.hurries {
@@ -205,8 +193,7 @@ func (s *Self) Hurrying() bool { return s.loop.Now() < s.keepers.hurryUntil }
 
 // awaits reports whether a peer is asked to sync this node's position.
 func (ks *keepers) awaits(p *Peer) bool {
-	awaitsKeep := ks.counted < ks.wanted && p.kept < ks.wanted
-	if !p.listed || !awaitsKeep && !ks.awaitsStore(p) || p.Presence == Away {
+	if !p.listed || ks.counted >= ks.wanted || p.kept >= ks.wanted || p.Presence == Away {
 		return false
 	}
 	fewHaveRoom := func(l list) bool {

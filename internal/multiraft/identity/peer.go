@@ -89,9 +89,6 @@ type session struct {
 	admitted bool
 	// kept is this node's position on its disk, and echoed the last of this node's requests that it has had.
 	kept, echoed uint64
-	// stored is the same as kept, but may be ahead of it while that is not firm.
-	stored uint64
-	firmness
 	// counted is its own last position that counts, and asked its last request for an echo.
 	counted, asked uint64
 	// waits says that it waits for this node to keep its position, and hurries for this node's to count.
@@ -293,7 +290,6 @@ func (s *Self) note(p *Peer, h *wire.Header) bool {
 			s.loop.Fail("reading a peer's frame", fmt.Errorf("from %s: %w", p.name, d.Err()))
 			return false
 		}
-		p.declaredAt, p.wasWide = h.Sender.Position, width(len(known.Keepers)) > 1
 		p.declared[sender], p.redeclared, news = declaration{told, h.Declaration}, true, true
 		if slices.ContainsFunc(told.Marks, func(m witness.Mark) bool { return m.Shared && !slices.Contains(known.Marks, m) }) {
 			s.recheck(func(other *Peer) bool { return other != p })
@@ -347,10 +343,6 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 	}
 	if to == p.durable.Incarnation {
 		h.Kept = p.durable.Position
-		if s.cautious(p) {
-			h.Flags |= wire.FlagStored
-			h.Kept, h.Stored = min(h.Kept, p.firm)*codec.Bit(to == p.Incarnation()), h.Kept
-		}
 	}
 	if to != p.Incarnation() || !p.checked {
 		h.Marks = s.marks.held()
