@@ -25,6 +25,8 @@ const (
 	// Hearsay is how far other disks have been seen to get, as the answer to a start tells it and the starting
 	// disk stores it. It needs Fourth.
 	Hearsay = 1
+	// HearsayWithBoots is how a disk stores that from Fifth on.
+	HearsayWithBoots = 2
 	// Manifest is the last byte of the tag that begins a replica's files hot and hashes.
 	Manifest = 4
 	// Place is the file that says where a node was last admitted to its archive. It needs Fourth.

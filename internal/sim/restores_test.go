@@ -75,3 +75,21 @@ func TestVolumeThatReturnsAfterTwoRestoresKeepsItsWrites(t *testing.T) {
 		s.checkKept(s.a, abandoned)
 	})
 }
+
+// The volume's objection retires nobody, since its groups have gone on without it. But it has the last copy of a write.
+func TestLastCopyOutlivesTwoRestoresBesideAStandIn(t *testing.T) {
+	enactAmong(t, 5, func(s *scene) {
+		s.trusting = true
+		abandoned := s.restoreTwoOfFive(s.a)
+		s.writeAtOneOf(s.b, s.c)
+		s.a.unmount(disk.NewMem(s.rng))
+		s.a.boot()
+		s.move(s.leaderOf(s.b, s.c), s.a, s.b, s.c)
+		s.until("the stand-in to get a replica", func() bool { return s.a.stats().Replicas == 1 })
+		s.run(20 * time.Second)
+		s.a.remount()
+		s.a.boot()
+		s.until("a to say that it has writes which its database lacks", func() bool { return s.a.stats().Contradicted == 1 })
+		s.checkKept(s.a, abandoned)
+	})
+}

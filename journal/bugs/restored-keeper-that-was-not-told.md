@@ -34,7 +34,7 @@ On the right the three faults are far apart, so by (2) B must serve in the end. 
 | (1) | Two keepers count together only if each lists B and the other | B takes no write beside one cut link and two nodes that are away, or one in a cell of four. Its list cannot shrink either, since that needs the same two |
 | (1) | A keeper with another list answers only once its own keepers have its position | The same. And two cut links among five make every node wait for another |
 
-None was built; the prices are from reading. Each stops a cluster after three ordinary faults, to catch two restores beside a death and a cut.
+[All three were built](../decisions/three-rules-for-two-restores.md), and each fails some of the simulator's fault tests. Each stops a cluster after three ordinary faults, to catch two restores beside a death and a cut.
 `serve --strict-start` already gives up (2), for operators who do restore snapshots, and the guarantees state the limit.
 
 **Tests.** `sim.TestNoWriteIsLostToAKeeperThatWasNotTold` is expected to fail. `sim.TestRestartsInTurnBesideADeadMachineNeedNobody` has the ordinary case, and `sim.TestAStrictStartCatchesWhatNoKeeperWasTold` the flag.

@@ -46,7 +46,7 @@ in a cell whose other nodes all serve, and that is promised to need nobody. The 
 This rules out serving one history and refusing the other. It does not rule out refusing both, which the last row of the table does, and `--strict-start` too. We kept the promise: the twin needs only ordinary faults, and the loss needs two
 restores, a death and a cut. [The guarantees](../../docs/reference/guarantees.md#restored-disks) state the limit.
 
-Two more cases pass. Hearsay is not passed on, so a third restore, of A, is that of every disk that knew. And D compares positions alone, so it misses a snapshot from a history that an earlier restore of B has ended, if that had got further.
+Two more cases pass. Hearsay is not passed on, so a third restore, of A, is that of every disk that knew. And until version 5, D [compares positions alone](../bugs/hearsay-compares-positions-alone.md), so it misses a snapshot from a history that an earlier restore of B has ended, if that had got further.
 
 ## How it is tested
 

@@ -21,8 +21,20 @@ import (
 // metaHearsay is its record. The keeper that told it may be dead and off the list by the next start.
 const metaHearsay = "hearsay"
 
-// hearsay has, by incarnation, the furthest position that only others have seen.
-type hearsay map[uint64]uint64
+// hearsay has, by incarnation, the standings that only others have seen. Positions alone do not tell two histories of a
+// disk apart, so from format.Fifth on the disk is shown those, and looks them up itself. One from before has no boot.
+type hearsay map[uint64]witness.Sightings
+
+// furthest returns the highest position that is told of an incarnation.
+func (h hearsay) furthest(incarnation uint64) (position uint64) {
+	for _, at := range h[incarnation] {
+		position = max(position, at.Position)
+	}
+	return position
+}
+
+// Allow says which formats every node understands.
+func (s *Self) Allow(v format.Version) { s.allowed = v }
 
 // Answer returns what this node says to the start of a boot, in a cluster of some version.
 func (s *Self) Answer(boot uint64, allowed format.Version) wire.Answer {
@@ -59,9 +71,10 @@ func (s *Self) takeHearsay(told witness.Sightings) {
 	seen, news := s.sightings(), false
 	for _, at := range told {
 		serves := func(p *Peer) bool { return p.admitted && p.Incarnation() == at.Incarnation }
-		known := max(seen[at.Incarnation].Position, s.hearsay[at.Incarnation])
-		if at.Position > known && at.Incarnation != s.Incarnation() && !slices.ContainsFunc(s.peers, serves) {
-			s.hearsay[at.Incarnation], news = at.Position, true
+		own, heard := seen[at.Incarnation], s.hearsay[at.Incarnation]
+		differs := at.Position > own.Position || at.Boot != own.Boot && s.allowed >= format.Fifth
+		if differs && at.Incarnation != s.Incarnation() && !slices.ContainsFunc(s.peers, serves) && heard.Add(at) {
+			s.hearsay[at.Incarnation], news = heard, true
 		}
 	}
 	if news {
@@ -72,19 +85,27 @@ func (s *Self) takeHearsay(told witness.Sightings) {
 
 // doubts reports whether others have seen one of a peer's incarnations further on than this node has.
 func (s *Self) doubts(p *Peer, incarnation uint64) bool {
-	told, ok := s.hearsay[incarnation]
-	return ok && told > s.remembered(p, incarnation).Position
+	return len(s.hearsay) > 0 && s.hearsay.furthest(incarnation) > s.remembered(p, incarnation).Position
+}
+
+// toShow returns the hearsay that an incarnation must look up.
+func (s *Self) toShow(incarnation uint64) witness.Sightings {
+	if s.allowed < format.Fifth {
+		return nil
+	}
+	return s.hearsay[incarnation]
 }
 
 // doubted reports whether a frame has a doubt that this start must heed. One that overrules a returning volume
 // (standin.go) also overrules what that has told the others.
 func (s *Self) doubted(h *wire.Header) bool {
-	return h.Flags&wire.FlagDoubted != 0 && s.start.silenced == nil
+	unknown := func(at witness.Standing) bool { return at.Boot != 0 && !s.Knows(at) }
+	return (h.Flags&wire.FlagDoubted != 0 || slices.ContainsFunc(h.Hearsay, unknown)) && s.start.silenced == nil
 }
 
 // outdatesHearsay reports whether there is some about a peer that serves. Its own standing is then the better
 // evidence, even if that is lower, as after a confirmation.
-func (s *Self) outdatesHearsay(p *Peer) bool { return p.admitted && s.hearsay[p.Incarnation()] > 0 }
+func (s *Self) outdatesHearsay(p *Peer) bool { return p.admitted && s.hearsay[p.Incarnation()] != nil }
 
 // savePeer puts a peer's record in the open batch, in place of the hearsay that it outdates.
 func (s *Self) savePeer(p *Peer) {
@@ -95,11 +116,17 @@ func (s *Self) savePeer(p *Peer) {
 }
 
 func (s *Self) saveHearsay() {
-	b := codec.AppendUints(nil, format.Hearsay)
+	var all witness.Sightings
+	positions := codec.AppendUints(nil, format.Hearsay)
 	for _, incarnation := range slices.Sorted(maps.Keys(s.hearsay)) {
-		b = codec.AppendUints(b, incarnation, s.hearsay[incarnation])
+		all = append(all, s.hearsay[incarnation]...)
+		positions = codec.AppendUints(positions, incarnation, s.hearsay.furthest(incarnation))
 	}
-	s.store.SetMeta(metaHearsay, b)
+	if s.allowed < format.Fifth {
+		s.store.SetMeta(metaHearsay, positions)
+	} else {
+		s.store.SetMeta(metaHearsay, all.Append(codec.AppendUints(nil, format.HearsayWithBoots)))
+	}
 }
 
 func (s *Self) loadHearsay() error {
@@ -107,10 +134,20 @@ func (s *Self) loadHearsay() error {
 	if stored == nil {
 		return nil
 	}
+	var all witness.Sightings
 	d := codec.NewDecoder(stored)
-	for d.ExpectFormat(format.Hearsay); len(d.Rest()) > 0; {
-		incarnation := d.Uint()
-		s.hearsay[incarnation] = d.Uint()
+	switch d.Uint() {
+	case format.HearsayWithBoots:
+		all = witness.DecodeSightings(&d)
+	case format.Hearsay:
+		for len(d.Rest()) > 0 {
+			all = append(all, witness.Standing{Incarnation: d.Uint(), Position: d.Uint()})
+		}
+	default:
+		return codec.ErrVersion
+	}
+	for _, at := range all {
+		s.hearsay[at.Incarnation] = append(s.hearsay[at.Incarnation], at)
 	}
 	return d.Err()
 }

@@ -26,6 +26,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
@@ -77,6 +78,7 @@ type Self struct {
 	// predecessors is how far the peers have seen the node's other disks get.
 	predecessors witness.Sightings
 	hearsay      hearsay
+	allowed      format.Version
 
 	start   start
 	keepers keepers

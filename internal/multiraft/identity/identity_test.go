@@ -39,7 +39,7 @@ type node struct {
 
 // newCell returns nodes that are named by the letters, and have each promised something.
 func newCell(t *testing.T, letters string) *cell {
-	c := &cell{t: t, nodes: map[string]*node{}, version: format.Fourth}
+	c := &cell{t: t, nodes: map[string]*node{}, version: format.Fifth}
 	for _, letter := range letters {
 		c.boot(string(letter), store{}, nil)
 	}
@@ -55,6 +55,7 @@ func (c *cell) boot(name string, disk store, witnessed []byte) *node {
 	c.boots++
 	n := &node{cell: c, name: name, clock: looptest.New(c.boots), disk: disk}
 	n.Self = New(n.clock.Loop, func(error) { n.Retire() })
+	n.Allow(c.version)
 	if err := n.Boot(disk, witnessed); err != nil {
 		c.t.Fatal(err)
 	}

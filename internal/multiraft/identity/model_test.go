@@ -217,3 +217,32 @@ func TestHearsayEndsOnceAConfirmedDiskServes(t *testing.T) {
 		t.Errorf("beside one dead machine, a awaits %v", a.Awaited())
 	}
 }
+
+// a's snapshot has got further than the history that replaced it, and only b, which is dead, and c knew of that one.
+func TestASnapshotFromAHistoryThatHasEndedIsDoubted(t *testing.T) {
+	t.Parallel()
+	for _, old := range []bool{false, true} {
+		c := newCell(t, "abcde")
+		first := maps.Clone(c.nodes["a"].disk)
+		for range 100 {
+			c.nodes["a"].promise() // which nobody hears of
+		}
+		ended := c.nodes["a"].disk
+		c.boot("a", first, nil)
+		c.run(2 * askFor)
+		snapshots := c.promiseBehindSnapshots()
+		c.fail("a")
+		c.boot("c", snapshots["c"], nil)
+		c.run(2 * askFor)
+		c.fail("b")
+		c.restart("c") // hearsay outlasts that
+		c.run(2 * askFor)
+		a := c.restart("a")
+		if old {
+			a = c.boot("a", ended, nil)
+		}
+		if c.run(2 * askFor); a.Admitted() == old {
+			t.Errorf("old %v: a is admitted: %v, and awaits %v", old, a.Admitted(), a.Awaited())
+		}
+	}
+}

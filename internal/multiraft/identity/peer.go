@@ -341,6 +341,9 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 	} else {
 		h.Seen = s.untold(p, to)
 	}
+	if h.Hearsay = s.toShow(to); h.Hearsay != nil {
+		h.Flags |= wire.FlagHearsay
+	}
 	if to == p.durable.Incarnation {
 		h.Kept = p.durable.Position
 	}
