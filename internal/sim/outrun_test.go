@@ -228,8 +228,14 @@ func TestNoWriteWaitsForAFollowerThatHasYetToBeSentItsFile(t *testing.T) {
 		s.restart(s.nodes...)
 		s.makeLeader(s.a)
 		other := s.create(s.b, s.d, s.a)
+		s.fileSize = 100 << 10
+		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+		s.awaitSilence()
 		s.c.crash(false)
-		s.outrun(s.db)
+		for range 12 { // which are cheaper to send than the file
+			s.expect(s.finish(s.begin(s.a, s.db, call{write: true})), nil)
+		}
+		s.run(3 * time.Second)
 		pulls, turned := 0, false
 		s.link(s.c, s.a).drops = func(frame string) bool {
 			pulls += strings.Count(frame, "Pull")

@@ -51,12 +51,12 @@ func TestSlowExportsOfOneTokenLeaveRoomForOthers(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 1, func(w *world) {
 		p := w.any()
-		as := func(token auth.Digest) (context.Context, func()) {
-			return context.WithTimeout(auth.WithStanding(p.ctx, auth.Identity{Digest: token}, func() error { return nil }), time.Minute)
+		as := func(token auth.Digest, patience time.Duration) (context.Context, func()) {
+			return context.WithTimeout(auth.WithStanding(p.ctx, auth.Identity{Digest: token}, func() error { return nil }), patience)
 		}
 		var slow sync.WaitGroup
 		defer slow.Wait()
-		customers, leave := as(1)
+		customers, leave := as(1, time.Hour)
 		defer leave()
 		for _, name := range w.fill(40) {
 			r, _ := p.node.Lookup(p.ctx, name)
@@ -65,7 +65,7 @@ func TestSlowExportsOfOneTokenLeaveRoomForOthers(t *testing.T) {
 		}
 		p.create("other")
 		time.Sleep(time.Second)
-		admins, cancel := as(2)
+		admins, cancel := as(2, time.Minute)
 		defer cancel()
 		// The simulated engine has no files.
 		if _, _, err := p.node.Export(admins, cluster.Ref{Name: "other"}); !strings.Contains(err.Error(), errors.ErrUnsupported.Error()) {
