@@ -23,6 +23,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/exports"
 	"github.com/flotilla-db/flotilla/internal/exports/dump"
 	"github.com/flotilla-db/flotilla/internal/migrate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/salvage"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -35,10 +36,11 @@ type importer struct {
 	dumps                    dumpFlags
 	appliedThrough           string
 
-	unmigrated atomic.Int64    // counts the imported databases that failed a migration
-	ran        tally           // of the migrations that the imported databases got
-	salvaged   *salvage.Report // nil unless a salvage wrote the files
-	knownPasts map[string]bool // by that
+	unmigrated  atomic.Int64                     // counts the imported databases that failed a migration
+	ran         tally                            // of the migrations that the imported databases got
+	suspensions map[string]membership.Suspension // by that salvage
+	salvaged    *salvage.Report                  // nil unless a salvage wrote the files
+	knownPasts  map[string]bool                  // by that
 }
 
 func dbImport(r *remote) *cobra.Command {
@@ -192,7 +194,7 @@ func (im *importer) findSalvage(dir string) (err error) {
 	if im.salvaged != nil && im.salvaged.Holds == nil && !im.incomplete {
 		return errors.New("nothing was imported. " + holdsUnknown + " Then add --incomplete")
 	} else if im.salvaged != nil {
-		im.knownPasts = im.salvaged.KnownPasts()
+		im.knownPasts, im.suspensions = im.salvaged.KnownPasts(), im.salvaged.Suspensions()
 	}
 	return err
 }

@@ -7,13 +7,17 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/exports"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
-// Besides its files, an export has what the cluster kept from them: suspensions, withdrawals and holds.
+// Besides its files, an export or a salvage has what the cluster kept from them: suspensions, withdrawals and holds.
 
 // restoreSuspension is for a database that this run or an earlier one has imported. The one that was exported stays as it is.
 func (im *importer) restoreSuspension(ctx context.Context, name string, source *exports.Source) error {
 	was, exported := source.Suspension(name)
+	if salvaged := im.suspensions[name]; salvaged != membership.NotSuspended {
+		was = exports.Suspension{Suspended: true, WritesOnly: salvaged == membership.WritesSuspended}
+	}
 	if !was.Suspended {
 		return nil
 	}
@@ -32,7 +36,7 @@ func (im *importer) restoreSuspension(ctx context.Context, name string, source *
 
 // skip passes over a database that exists. An interrupted run may have left it without its suspension.
 func (im *importer) skip(ctx context.Context, name string, was exports.Suspension) (copySummary, error) {
-	if was.Suspended {
+	if was.Suspended || im.suspensions[name] != membership.NotSuspended {
 		if now, err := im.Describe(ctx, name); err != nil || !now.Suspended {
 			fmt.Fprintf(im.errs, "Warning: %s was suspended when it was exported, and may not be now.\n", name)
 		}
@@ -42,16 +46,22 @@ func (im *importer) skip(ctx context.Context, name string, was exports.Suspensio
 
 // restoreWithdrawals keeps from an export's databases the migrations that their cluster had withdrawn.
 func (im *importer) restoreWithdrawals(ctx context.Context, manifest *exports.Manifest) error {
-	if manifest == nil || len(manifest.Withdrawn) == 0 {
+	var withdrawn []string
+	if manifest != nil {
+		withdrawn = manifest.Withdrawn
+	} else if im.salvaged != nil {
+		withdrawn = im.salvaged.Withdrawn
+	}
+	if len(withdrawn) == 0 {
 		return nil
 	}
 	l, err := im.MigrationListing(ctx)
 	if err == nil {
-		err = im.retireNames(ctx, l.Unretired(manifest.Withdrawn))
+		err = im.retireNames(ctx, l.Unretired(withdrawn))
 	}
-	if i := slices.IndexFunc(manifest.Withdrawn, l.Lists); i >= 0 {
+	if i := slices.IndexFunc(withdrawn, l.Lists); i >= 0 {
 		err = fmt.Errorf("%s is in force here, and would run; withdraw it, or import the files one at a time",
-			printable(manifest.Withdrawn[i]))
+			printable(withdrawn[i]))
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was imported, since the export's withdrawals of migrations come first: %w", err)

@@ -115,6 +115,7 @@ func runSalvage(ctx context.Context, from []string, to string, choose bool, bar 
 		Empty:      sqlite.EmptyDatabase(),
 		Check:      func(path string) error { return checkIntegrity(filepath.Join(to, path)) },
 		Holds:      reader(to, migrate.ReadHolds),
+		Withdrawn:  reader(to, migrate.ReadWithdrawn),
 		Shards:     reader(to, directory.ReadShards),
 		NotesPasts: reader(to, directory.NotesPasts),
 		Listing:    reader(to, readListing),
@@ -170,7 +171,7 @@ func withFile(path string, read func(sqlite.Source, sqlite.Options) error) error
 }
 
 const holdsUnknown = "The salvage found no sound copy of _root, so it cannot say which databases " +
-	"were held. Hold those with 'flotilla migrate --hold' before they meet a migration."
+	"were held, or which migrations withdrawn. Repeat that with 'flotilla migrate --hold' and --retire before they meet a migration."
 
 // inside reports whether path, which need not exist, is dir or lies below it, also through a link.
 func inside(path, dir string) bool {

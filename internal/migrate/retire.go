@@ -10,6 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // A retired name is stored as a withdrawn migration without SQL, so copies, backups and rescues keep it as they do those.
@@ -58,4 +59,15 @@ func (m *Migrator) Retire(ctx context.Context, r Retirement) error {
 // Unretired returns those of some names that the cluster has not withdrawn.
 func (l Listing) Unretired(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(l.Withdrawn, name) })
+}
+
+// ReadWithdrawn returns the names of those migrations, oldest first, from a copy of the root database.
+func ReadWithdrawn(root *sqlite.Conn) (names []string, _ error) {
+	err := root.Query(`SELECT name FROM migrations WHERE stage = 'withdrawn' ORDER BY id`, nil, func(row *sqlite.Stmt) {
+		names = append(names, row.Text(0))
+	})
+	if lacksTable(err) {
+		return nil, nil
+	}
+	return names, err
 }

@@ -71,6 +71,7 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	}
 	root := chooseRoot(roots)
 	known := readListings(shards, root.Shards)
+	report.Withdrawn = root.Withdrawn
 	report.Holds, report.Problems = root.Holds, append(report.Problems, known.problems...)
 	for _, c := range tombstones {
 		// A majority that was given up for lost may have deleted what was rescued and is in use.
@@ -102,6 +103,11 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 		}
 		if err := cmp.Or(context.Cause(ctx), best.take(out)); err != nil {
 			return nil, errors.Join(err, to.RemoveAll(workDir))
+		}
+		for _, c := range byName[name] { // one whose file is unsound may know of a later suspension
+			if c.Group == best.Group && c.SuspensionVersion > best.SuspensionVersion {
+				best.Suspension, best.SuspensionVersion = c.Suspension, c.SuspensionVersion
+			}
 		}
 		report.Copies = append(report.Copies, best.Copy)
 	}

@@ -241,6 +241,7 @@ func (r *replay) build(c *Copy, source string, upTo uint64) error {
 	c.Index, c.Checksum, c.version = r.whole, verdict(found == want), found
 	c.Term, _ = r.stream.Term(r.whole)
 	c.Membership = r.membership(r.config)
+	c.Suspension, c.SuspensionVersion = r.config.Settings.Suspension, r.config.Settings.SuspensionVersion
 	switch {
 	case found == want && r.base.Damaged && !r.base.Forgone && source != "":
 		// It is not sound, but the log has replaced its bad pages, so it is as good as one that is mended.

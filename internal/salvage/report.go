@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -18,6 +19,8 @@ type Report struct {
 	Problems []string `json:"problems,omitempty"`
 	// Holds are those of the newest state of the root database. They are nil if that is not known.
 	Holds *Holds `json:"holds"`
+	// Withdrawn are the migrations that it has withdrawn.
+	Withdrawn []string `json:"withdrawn,omitempty"`
 	// Deleted are the names of which a choice has left out a copy, since its database was deleted.
 	Deleted []string `json:"deleted,omitempty"`
 }
@@ -89,11 +92,16 @@ type Copy struct {
 	Changed uint64 `json:"changed,omitempty"`
 	// PastKnown says that the directory lists its group, and not as one that another tool may have migrated.
 	PastKnown bool `json:"past_known,omitempty"`
+	// Suspension is its database's, and SuspensionVersion is higher for a later one.
+	Suspension        membership.Suspension `json:"suspension,omitempty"`
+	SuspensionVersion uint32                `json:"suspension_version,omitempty"`
 	// Problems are the reasons not to trust it.
 	Problems []string `json:"problems,omitempty"`
 
 	// Holds are those in a copy of the root database, if they could be read.
 	Holds *Holds `json:"holds,omitempty"`
+	// Withdrawn are the migrations that such a copy has withdrawn.
+	Withdrawn []string `json:"withdrawn,omitempty"`
 	// Shards are the groups of the directory's parts, in a copy of the root database.
 	Shards []uint64 `json:"shards,omitempty"`
 	// NotesPasts is what [Options.NotesPasts] says of such a copy.

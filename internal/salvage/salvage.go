@@ -27,6 +27,8 @@ type Options struct {
 	Check func(path string) error
 	// Holds reads them from a copy of the root database, given its path in the output.
 	Holds func(path string) ([]string, error)
+	// Withdrawn does the same for the names of those migrations.
+	Withdrawn func(path string) ([]string, error)
 	// Shards does the same for the groups of the directory's parts.
 	Shards func(path string) ([]uint64, error)
 	// NotesPasts reads from it whether those note every database whose past is unknown.
@@ -59,7 +61,8 @@ func Run(ctx context.Context, from, to disk.FS, o Options) (*Report, error) {
 	s.readSystem(copies)
 	markDeleted(copies)
 	report := &Report{Copies: name(copies), Problems: found.problems}
-	report.Holds = chooseRoot(report.roots(Input{})).Holds
+	root := chooseRoot(report.roots(Input{}))
+	report.Holds, report.Withdrawn = root.Holds, root.Withdrawn
 	report.markKnownPasts(*report)
 	return report, out.finish(report)
 }

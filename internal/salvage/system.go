@@ -9,6 +9,8 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // rootName is that of the database in which a cluster keeps its holds.
@@ -29,6 +31,10 @@ func (s *salvager) readSystem(copies []Copy) {
 				held := append(Holds{}, names...)
 				c.Holds = &held
 				c.Shards, err = s.Shards(c.temp)
+				c.fault(err)
+			}
+			if err == nil && s.Withdrawn != nil {
+				c.Withdrawn, err = s.Withdrawn(c.temp)
 				c.fault(err)
 			}
 			if err == nil && s.NotesPasts != nil {
@@ -65,6 +71,20 @@ func (r *Report) roots(input Input) (roots []candidate) {
 // Held reports whether a database is known to have been held. The report may be nil.
 func (r *Report) Held(name string) bool {
 	return r != nil && r.Holds != nil && slices.Contains(*r.Holds, name)
+}
+
+// Suspensions returns that of each name's database, as far as it has one. The report may be nil.
+func (r *Report) Suspensions() map[string]membership.Suspension {
+	if r == nil {
+		return nil
+	}
+	latest, all := map[string]uint32{}, map[string]membership.Suspension{}
+	for _, c := range r.Copies {
+		if c.Kind != Deleted && c.SuspensionVersion > latest[c.Name] {
+			latest[c.Name], all[c.Name] = c.SuspensionVersion, c.Suspension
+		}
+	}
+	return all
 }
 
 // markKnownPasts goes by the copies of the directory in some reports.

@@ -90,3 +90,23 @@ func TestAStartAfterAStopKeepsTheRetention(t *testing.T) {
 	s.start()
 	s.want(0, "90d", "backup status")
 }
+
+func TestASalvageKeepsSuspensionsAndWithdrawals(t *testing.T) {
+	t.Parallel()
+	s, one, chosen := newSite(t, 1), filepath.Join(t.TempDir(), "one"), filepath.Join(t.TempDir(), "chosen")
+	s.must(s.node().Create("acme", nil))
+	s.must(s.node().Create("shop", nil))
+	s.want(0, "", "migrate", emptyingFolder(t, 2))
+	s.want(0, "", "migrate --withdraw 002_empty")
+	s.want(0, "", "db suspend acme")
+	s.want(0, "", "db suspend shop")
+	s.want(0, "", "db resume shop")
+	s.Nodes[0].Stop()
+	s.want(0, "", "salvage", s.Nodes[0].Dir, one)
+	s.want(0, "", "salvage --choose", one, chosen)
+	s = s.sibling()
+	s.want(0, "", "db import", chosen)
+	s.wantSuspended("acme")
+	s.wantAccess("shop", s.token("shop"), true)
+	s.want(1, "withdrawn", "migrate", emptyingFolder(t, 2))
+}
