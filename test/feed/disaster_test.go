@@ -1,11 +1,13 @@
 package feed
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
@@ -75,4 +77,30 @@ func TestARecoveredClusterKeepsItsSettings(t *testing.T) {
 	if rows := f.mirrored(filepath.Join(f.dir, "mirror.db")); rows != "acme=kept later=future" {
 		t.Errorf("the mirror has %s", rows)
 	}
+}
+
+func TestAClusterThatNeverHadADatabaseDoesNotCallItDeleted(t *testing.T) {
+	f := start(t)
+	ofAnotherCluster := feed.Cursor{Group: 7}.Text("acme")
+	if err := f.get("/db/acme/changes?after="+ofAnotherCluster, nil); harness.Status(err) != http.StatusServiceUnavailable {
+		t.Errorf("a read gives %v", err)
+	}
+	f.create("acme", table)
+	f.insist("not found", "db", "delete", "acme", "--yes")
+	f.expect("acme", ofAnotherCluster, "deleted")
+}
+
+func TestASettingForAllIsInForceOrItsCommandFails(t *testing.T) {
+	f := start(t)
+	f.insist("", "feed", "on", "--all")
+	f.create("acme", table, "INSERT INTO t VALUES (1, 'secret')", "DELETE FROM t")
+	f.Nodes[2].Kill()
+	f.insist("", "feed", "off", "--all") // since one node that nobody hears leads nothing
+	if entries := f.exec("acme", "SELECT count(*) FROM "+feed.TableName+" WHERE id > 0")[0][0][0]; entries != int64(1) {
+		t.Errorf("the database still has %v entries", entries)
+	}
+	f.insist("", "feed", "on", "--all")
+	f.expect("acme", "", "trimmed off on")
+	f.Nodes[2].Start()
+	f.WaitReady()
 }

@@ -201,6 +201,9 @@ func (f *Feeds) collect(ctx context.Context, nodes []topology.Node, places map[u
 			}
 			return callChanged.CallAround(ctx, f.Peers, n.Name, mates, q)
 		})
+		if excerpts[i] != nil {
+			excerpts[i].node = n.Name
+		}
 	})
 	return excerpts
 }
@@ -246,17 +249,23 @@ func (m mark) advanced(nodes []topology.Node, excerpts []*excerpt, edition int64
 
 // merge takes the furthest replica of each group. A name can have two groups for a while, of which one is gone. A group
 // that fewer nodes than witnesses report may be deleted, since those may have been away.
+//
+// A version also has the boot of the group's leader, or failing that of a reporter. Nodes whose disks have all gone back elect
+// the same terms again, and give the same indexes to other commits.
 func merge(excerpts []*excerpt, witnesses int, match auth.Pattern, edition int64) []Version {
 	type report struct {
 		row
 		nodes, lastNode int
 	}
-	byGroup := map[uint64]report{}
+	byGroup, boots := map[uint64]report{}, map[string]uint32{}
 	for node, x := range excerpts {
+		if x != nil && x.node != "" {
+			boots[x.node] = x.Place.Boot
+		}
 		for i := 0; x != nil && i < len(x.Rows); i++ {
 			r := x.Rows[i]
 			known, found := byGroup[r.Group]
-			if !found || !known.Gone && (r.Gone || r.isAfter(known.row)) {
+			if !found || !known.Gone && (r.Gone || r.isAfter(known.row) || known.Leader == "" && !known.isAfter(r)) {
 				known.row = r
 			}
 			if !found || known.lastNode != node { // a row that changes can be in two of a node's pages
@@ -272,7 +281,7 @@ func merge(excerpts []*excerpt, witnesses int, match auth.Pattern, edition int64
 		}
 		v := Version{Name: r.Name}
 		if !r.Gone && r.nodes >= witnesses {
-			v.Version = r.versionText(edition)
+			v.Version = fmt.Sprintf("%s.%x", r.versionText(edition), cmp.Or(boots[r.Leader], excerpts[r.lastNode].Place.Boot))
 		}
 		versions = append(versions, v)
 	}

@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"math/rand/v2"
@@ -28,13 +29,15 @@ type row struct {
 	Term  uint64 `json:"t,omitempty"`
 	Index uint64 `json:"i,omitempty"`
 	Gone  bool   `json:"x,omitempty"`
+	// Leader is the first that the replica was seen to know with that last entry, if any.
+	Leader string `json:"l,omitempty"`
 }
 
 func (r row) isAfter(other row) bool {
 	return r.Term > other.Term || r.Term == other.Term && r.Index > other.Index
 }
 
-// versionText changes with whatever can add to a database's feed.
+// versionText changes with whatever can add to a database's feed, as long as no disk goes back.
 func (r row) versionText(edition int64) string {
 	return fmt.Sprintf("%x.%x.%x.%x", r.Group, r.Term, r.Index, edition)
 }
@@ -112,7 +115,10 @@ func (l *ledger) note(group uint64, s *multiraft.Status) {
 	known := e.Value.(*line)
 	now := row{Name: known.Name, Group: group, Gone: true}
 	if present {
-		now = row{Name: s.Config.Name, Group: group, Term: s.LastTerm, Index: s.LastIndex}
+		now = row{Name: s.Config.Name, Group: group, Term: s.LastTerm, Index: s.LastIndex, Leader: s.Leader}
+	}
+	if present && now.Term == known.Term && now.Index == known.Index {
+		now.Leader = cmp.Or(known.Leader, now.Leader)
 	}
 	if known.leading = present && s.Leading; now == known.row {
 		return
@@ -144,6 +150,8 @@ type excerpt struct {
 	Lost  bool  `json:"lost,omitempty"`
 	// More says that the Limit was reached, and Place is only that of the last row.
 	More bool `json:"more,omitempty"`
+
+	node string // that has given it
 }
 
 // A request asks for what has changed since a place. For the zero place that is all replicas.

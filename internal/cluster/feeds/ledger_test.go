@@ -98,3 +98,14 @@ func TestACellIsSilentOnceAMajorityOfReplicasMayBe(t *testing.T) {
 		}
 	}
 }
+
+func TestAVersionIsAnotherOnceItsLeaderHasRestarted(t *testing.T) {
+	version := func(leadersBoot, followersBoot uint32) string {
+		rows := []row{{Name: "acme", Group: 1, Term: 2, Index: 3, Leader: "n1"}}
+		leader, follower := &excerpt{node: "n1", Place: place{Boot: leadersBoot}}, &excerpt{Rows: rows, node: "n2", Place: place{Boot: followersBoot}}
+		return merge([]*excerpt{leader, follower}, 1, "", 0)[0].Version
+	}
+	if version(1, 1) == version(3, 1) || version(1, 1) != version(1, 3) {
+		t.Errorf("the versions are %s, %s and %s", version(1, 1), version(3, 1), version(1, 3))
+	}
+}
