@@ -33,7 +33,7 @@ func (c *Client) SetFeed(ctx context.Context, db cluster.Ref, s feeds.Shown) err
 	if !s.On {
 		return c.promptly(ctx, exchange{method: http.MethodDelete, path: feedPath(db), lengthy: db.Name == ""}, nil, nil)
 	}
-	return c.promptly(ctx, exchange{method: http.MethodPut, path: feedPath(db)}, s.Wish, nil)
+	return c.promptly(ctx, exchange{method: http.MethodPut, path: feedPath(db), lengthy: db.Name == ""}, s.Wish, nil)
 }
 
 // A Buffer takes an answer. It is reset before each attempt.

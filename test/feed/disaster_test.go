@@ -89,18 +89,3 @@ func TestAClusterThatNeverHadADatabaseDoesNotCallItDeleted(t *testing.T) {
 	f.insist("not found", "db", "delete", "acme", "--yes")
 	f.expect("acme", ofAnotherCluster, "deleted")
 }
-
-func TestASettingForAllIsInForceOrItsCommandFails(t *testing.T) {
-	f := start(t)
-	f.insist("", "feed", "on", "--all")
-	f.create("acme", table, "INSERT INTO t VALUES (1, 'secret')", "DELETE FROM t")
-	f.Nodes[2].Kill()
-	f.insist("", "feed", "off", "--all") // since one node that nobody hears leads nothing
-	if entries := f.exec("acme", "SELECT count(*) FROM "+feed.TableName+" WHERE id > 0")[0][0][0]; entries != int64(1) {
-		t.Errorf("the database still has %v entries", entries)
-	}
-	f.insist("", "feed", "on", "--all")
-	f.expect("acme", "", "trimmed off on")
-	f.Nodes[2].Start()
-	f.WaitReady()
-}

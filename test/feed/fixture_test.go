@@ -31,9 +31,11 @@ type fixture struct {
 	feedToken string
 }
 
-func start(t *testing.T) *fixture {
+func start(t *testing.T) *fixture { return startWith(t, harness.Options{Nodes: 3, Secure: true}) }
+
+func startWith(t *testing.T, o harness.Options) *fixture {
 	t.Parallel()
-	f := &fixture{T: t, Cluster: harness.Start(t, harness.Options{Nodes: 3, Secure: true}), dir: t.TempDir()}
+	f := &fixture{T: t, Cluster: harness.Start(t, o), dir: t.TempDir()}
 	f.feedToken = f.run("token", "create", "--scope", "feed")
 	return f
 }

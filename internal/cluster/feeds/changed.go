@@ -192,14 +192,10 @@ func (f *Feeds) collect(ctx context.Context, nodes []topology.Node, places map[u
 		if places != nil && !known {
 			p.Serial = 1 // which no node can go on from, without its Boot
 		}
-		mates := topology.Names(f.members.View().Cell(n.Cell))
 		excerpts[i] = readPages(p, func(q request) (excerpt, error) {
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			if f.Down(n.Name) { // then a direct call, which is the last resort, would only wait
-				return f.askVia(ctx, mates, n.Name, q)
-			}
-			return callChanged.CallAround(ctx, f.Peers, n.Name, mates, q)
+			return askAround(ctx, f, callChanged, n, q)
 		})
 		if excerpts[i] != nil {
 			excerpts[i].node = n.Name
@@ -208,15 +204,19 @@ func (f *Feeds) collect(ctx context.Context, nodes []topology.Node, places map[u
 	return excerpts
 }
 
-// askVia reaches a node from which only this one is cut off.
-func (f *Feeds) askVia(ctx context.Context, mates []string, node string, q request) (x excerpt, err error) {
+// askAround is [rpc.Method.CallAround], less its last resort for a node that is down: a direct call, which would only wait.
+func askAround[Q, A any](ctx context.Context, f *Feeds, call rpc.Method[Q, A], n topology.Node, q Q) (answer A, err error) {
+	mates := topology.Names(f.members.View().Cell(n.Cell))
+	if !f.Down(n.Name) {
+		return call.CallAround(ctx, f.Peers, n.Name, mates, q)
+	}
 	err = rpc.ErrUnreachable
 	for _, via := range mates {
 		if errors.Is(err, rpc.ErrUnreachable) && via != f.Self.Name && !f.Down(via) {
-			x, err = callChanged.CallVia(ctx, f.Peers, via, node, q)
+			answer, err = call.CallVia(ctx, f.Peers, via, n.Name, q)
 		}
 	}
-	return x, err
+	return answer, err
 }
 
 // readPages returns all that follows a place in a node's ledger, or nil if some of it is not to be had.

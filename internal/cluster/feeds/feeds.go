@@ -42,6 +42,7 @@ type Feeds struct {
 	members *members.Members
 	groups  *remote.Groups
 	clock   *Clock
+	running Activities
 	ledger  ledger
 
 	reads, largeReads work.Slots
@@ -53,10 +54,15 @@ type Feeds struct {
 	routes map[string]route.Route // by name, until a call fails
 }
 
+// Activities is what Feeds needs of a *database.Manager.
+type Activities interface {
+	Activities(longerThan time.Duration) []database.Activity
+}
+
 // New returns a node's part, which answers other nodes from now on. changed is the node's own list of changed groups.
-func New(m *members.Members, groups *remote.Groups, clock *Clock, changed func(all bool) (groups []uint64, every bool)) *Feeds {
+func New(m *members.Members, groups *remote.Groups, clock *Clock, running Activities, changed func(all bool) (groups []uint64, every bool)) *Feeds {
 	f := &Feeds{
-		Env: m.Env, members: m, groups: groups, clock: clock, routes: map[string]route.Route{},
+		Env: m.Env, members: m, groups: groups, clock: clock, running: running, routes: map[string]route.Route{},
 		reads: make(work.Slots, maxReads), largeReads: make(work.Slots, maxLargeReads),
 		awaits: make(work.Slots, maxAwaits), awaited: make(work.Slots, maxAwaited),
 	}
@@ -64,6 +70,7 @@ func New(m *members.Members, groups *remote.Groups, clock *Clock, changed func(a
 	callChanged.Handle(f.Peers, f.changedHere)
 	callAwait.Handle(f.Peers, f.awaitHere)
 	callTell.Handle(f.Peers, f.tellHere)
+	callSettle.Handle(f.Peers, f.settleHere)
 	return f
 }
 

@@ -1,29 +1,41 @@
 package feeds
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/format"
+	"github.com/flotilla-db/flotilla/internal/route"
 )
 
 // callTell has a node pass its topology on to one of its cell. It answers false if it takes that one for down.
 const callTell rpc.Method[string, bool] = "feed-tell"
 
-// clearAtOnce is how many databases a node wakes at a time, to delete their feeds.
-const clearAtOnce = 16
+// callSettle has a node wait for the transactions that it has open.
+const callSettle rpc.Method[rpc.None, rpc.None] = "feed-settle"
+
+const (
+	// clearAtOnce is how many databases a node wakes at a time, to delete their feeds.
+	clearAtOnce = 16
+	// settlePatience outlasts a transaction that sits idle.
+	settlePatience = 20 * time.Second
+)
 
 // SetAll gives a setting to all databases, present and future. It succeeds only once every node that can lead has that,
-// and if it is off, once every feed is deleted. Otherwise a database takes it with its next commit or read.
+// no transaction goes by the last, and if it is off, every feed is deleted. An idle database takes it with its next commit or read.
 func (f *Feeds) SetAll(ctx context.Context, s feed.Setting) error {
 	if err := f.refresh(ctx, s); err != nil {
 		return err
@@ -41,10 +53,12 @@ func (f *Feeds) SetAll(ctx context.Context, s feed.Setting) error {
 	}
 	ctx = context.WithoutCancel(ctx) // a caller that leaves must not leave the work half done
 	if err = f.spread(ctx); !s.On {
-		err = errors.Join(err, f.clearAll(ctx))
+		err = cmp.Or(f.clearAll(ctx), err)
+	} else if err == nil {
+		err = f.settle(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: the setting is made, but %v; repeat this once those are back", outcome.ErrUnknown, err)
+		return fmt.Errorf("%w: the setting is made, but %v; repeat this later", outcome.ErrUnknown, err)
 	}
 	return nil
 }
@@ -92,6 +106,40 @@ func (f *Feeds) tellHere(ctx context.Context, node string) (told bool, _ error) 
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// settle waits for the transactions that have begun under an earlier setting, since those may record nothing.
+func (f *Feeds) settle(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, settlePatience+nodePatience)
+	defer cancel()
+	return work.Parallel(f.present(), fanOut, func(_ int, n topology.Node) error {
+		_, err := askAround(ctx, f, callSettle, n, rpc.None{})
+		if errors.Is(err, rpc.ErrUnreachable) { // it leads nothing, as spread has found, or is of release 0.2 and cannot wait
+			return nil
+		}
+		return err
+	})
+}
+
+// settleHere takes each busy database's write lock once.
+func (f *Feeds) settleHere(ctx context.Context, _ rpc.None) (rpc.None, error) {
+	ctx, cancel := context.WithTimeout(ctx, settlePatience)
+	defer cancel()
+	busy := map[uint64]bool{}
+	for _, a := range f.running.Activities(0) {
+		busy[a.Group] = true
+	}
+	return rpc.None{}, work.Parallel(slices.Collect(maps.Keys(busy)), maxAwaits, func(_ int, group uint64) error {
+		s, held := f.Host.Status(group)
+		if !held || !s.Leading || s.Config.Deleted || s.Config.System() {
+			return nil
+		}
+		r := route.Route{Group: group, Nodes: s.Config.Nodes()}
+		if err := systemsql.Retry(ctx, func() error { return f.order(ctx, s.Config.Name, r, feed.Order{}, "") }); err != nil {
+			return fmt.Errorf("a transaction of %s may still go by the last one: %v", s.Config.Name, err)
+		}
+		return nil
+	})
 }
 
 // present returns the members but for the lost. What only one of those has is lost with it, so its silence hides nothing.
