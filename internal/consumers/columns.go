@@ -241,7 +241,7 @@ func (t *tables) makeRoom(database, table string, columns, needed []column) ([]c
 		if widest == database {
 			return nil, fmt.Errorf("the mirror's table %.60q would have over 2,000 columns, of which %d are this database's alone; "+
 				"give it a mirror of its own, through a token that has --match", table, own[database])
-		} else if err := cmp.Or(t.replace(widest, nil, false), t.putPlace(widest, place{version: versionUnsure})); err != nil {
+		} else if err := cmp.Or(t.replace(widest, nil, false, nil), t.putPlace(widest, place{version: versionUnsure})); err != nil {
 			return nil, err
 		}
 		t.evicted(widest)

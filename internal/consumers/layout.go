@@ -80,18 +80,24 @@ func (t *tables) untyped() (map[string]bool, error) {
 	})
 }
 
+// layoutOf returns no id, and an empty layout, for a database that is not in the mirror.
+func (t *tables) layoutOf(database string) (id string, l layout, _ error) {
+	found, err := t.layouts(" WHERE id = (SELECT schema FROM "+placesTable+" WHERE name = ?)", database)
+	for id, l := range found {
+		return id, l, err
+	}
+	return "", layout{}, err
+}
+
 // relayout gives a database the layout that change makes of a copy of its own. Nil is for one that leaves the mirror.
 func (t *tables) relayout(database string, change func(layout) (layout, error)) error {
-	former, err := t.layouts(" WHERE id = (SELECT schema FROM "+placesTable+" WHERE name = ?)", database)
+	formerID, former, err := t.layoutOf(database)
 	if err != nil {
 		return err
 	}
-	l := layout{}
-	for _, was := range former { // of which there is one at most
-		maps.Copy(l, was)
-	}
 	var id driver.Value
-	if l, err = change(l); err == nil && l != nil {
+	l, err := change(maps.Clone(former))
+	if err == nil && l != nil {
 		text, _ := json.Marshal(l) // it has nothing that can fail
 		sum := sha256.Sum256(text)
 		id = hex.EncodeToString(sum[:16])
@@ -100,10 +106,8 @@ func (t *tables) relayout(database string, change func(layout) (layout, error)) 
 	if err == nil {
 		err = t.exec("INSERT INTO "+placesTable+" VALUES (?1, '', '', ?2) ON CONFLICT DO UPDATE SET schema = ?2", database, id)
 	}
-	for id, was := range former {
-		if err == nil {
-			err = t.retire(id, was, l)
-		}
+	if err == nil {
+		err = t.retire(formerID, former, l)
 	}
 	return err
 }

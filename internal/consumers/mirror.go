@@ -173,7 +173,7 @@ func (m *mirror) remove(t task, to place) (_ place, left int64, _ error) {
 	m.bulk.Lock()
 	defer m.bulk.Unlock()
 	err := m.commit(func() error {
-		if err := m.replace(t.name, nil, false); err != nil {
+		if err := m.replace(t.name, nil, false, nil); err != nil {
 			return err
 		}
 		return m.putPlace(t.name, to)
@@ -210,10 +210,14 @@ func (m *mirror) copy(ctx context.Context, t task) (_ place, left int64, _ error
 		if to.cursor = s.Cursor; s.Cursor == "" {
 			return errors.New("its feed has just been turned off")
 		}
+		var known differences
+		if t.from.cursor != "" {
+			known = m.compare(t.name, s, path)
+		}
 		m.bulk.Lock()
 		defer m.bulk.Unlock()
 		return m.commitWith(path, func(attached bool) error {
-			if err := m.replace(t.name, s, attached); err != nil {
+			if err := m.replace(t.name, s, attached, known); err != nil {
 				return err
 			}
 			return m.putPlace(t.name, to)

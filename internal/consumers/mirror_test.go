@@ -235,3 +235,29 @@ func TestADeadCellIsLagAndHoldsUpNoOther(t *testing.T) {
 		f.expect("SELECT count(*) FROM t", "100")
 	})
 }
+
+func TestACopyAnewWritesOnlyWhatDiffers(t *testing.T) {
+	for _, table := range []string{
+		"(k INTEGER PRIMARY KEY, a, b TEXT COLLATE NOCASE)", "(k DATETIME PRIMARY KEY, a, b TEXT COLLATE NOCASE)",
+		"(k DATE COLLATE NOCASE PRIMARY KEY, a, b TEXT COLLATE RTRIM) WITHOUT ROWID", "(k COLLATE NOCASE, a, b, PRIMARY KEY (k COLLATE BINARY)) WITHOUT ROWID",
+	} {
+		withFleet(t, func(f *fleet) {
+			odd := "INSERT OR IGNORE INTO t VALUES ('a', 1, 'x'), ('B', 1, 'x'), ('b', 1, 'x'), (x'', 1, 'x'), ('', 1, 'x'), ('2027-01-31', 1, 'x')"
+			if strings.Contains(table, "INTEGER") {
+				odd = "SELECT 1"
+			}
+			f.exec("acme", "CREATE TABLE t"+table, numbers+"INSERT INTO t SELECT i, 1, 'x' FROM n LIMIT 1000", odd)
+			f.exec("bolt", "CREATE TABLE t"+table, "INSERT INTO t VALUES (4, 4, 4)")
+			f.check(f.mirrorOnce())
+			f.expect("CREATE TABLE written(k)", "")
+			f.expect("CREATE TRIGGER counts AFTER INSERT ON t BEGIN INSERT INTO written VALUES (1); END", "")
+			f.exec("acme", "UPDATE t SET a = 1.0 WHERE k = 1", "UPDATE t SET b = 'X' WHERE k = 2", "UPDATE t SET b = 'x ' WHERE k = 3",
+				"DELETE FROM t WHERE k = 1000", "INSERT INTO t VALUES (2000, NULL, NULL)", "UPDATE t SET k = 5.0 WHERE k = 5",
+				"UPDATE t SET k = 'A' WHERE k = 'a'", "UPDATE t SET a = '1' WHERE k IN ('B', x'', '', '2027-01-31')", "ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t")
+			f.check(f.mirrorOnce())
+			const all = "SELECT group_concat(r, ' ' ORDER BY r) FROM (SELECT quote(k) || quote(a) || quote(b) AS r FROM t"
+			f.expect(all+" WHERE _database = 'acme')", f.askSource("acme", all+")"))
+			f.expect("SELECT (SELECT count(*) < 20 FROM written) || count(*) FROM t WHERE _database = 'bolt'", "11")
+		})
+	}
+}

@@ -101,10 +101,28 @@ func (s *store) connect(path string, kind int64) error {
 func (s *store) dir() string { return filepath.Dir(s.lock.Name()) }
 
 func (s *store) close() {
+	s.disconnect()
+	s.lock.Close() // last, since that ends SQLite's locks on the file too
+}
+
+func (s *store) disconnect() {
 	if s.forgetStatements(); s.conn != nil {
 		s.conn.Close()
 	}
-	s.lock.Close() // last, since that ends SQLite's locks on the file too
+}
+
+// openReader returns another connection to the file, which keeps no job waiting. It must be disconnected.
+func (s *store) openReader() (*store, error) {
+	conn, err := new(sqlite3.SQLiteDriver).Open(s.lock.Name())
+	if err != nil {
+		return nil, err
+	}
+	reader := &store{conn: conn.(*sqlite3.SQLiteConn), statements: map[string]*sqlite3.SQLiteStmt{}}
+	if _, err := reader.conn.Exec("PRAGMA trusted_schema = OFF; PRAGMA temp_store = FILE", nil); err != nil {
+		reader.disconnect()
+		return nil, err
+	}
+	return reader, nil
 }
 
 func (s *store) forgetStatements() {

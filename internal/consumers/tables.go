@@ -170,11 +170,18 @@ func (t *tables) alterColumns(database string, a alteration, had []column) (colu
 	return columns, t.exec("UPDATE main."+sqltext.Quoted(a.table)+" SET "+strings.Join(sets, ", ")+" WHERE _database = ?", append(args, database)...)
 }
 
-// replace gives a database the rows of a snapshot, which may be nil. attached is as for [store.commitWith].
-func (t *tables) replace(database string, s *feed.Snapshot, attached bool) error {
+// replace gives a database the rows of a snapshot, which may be nil. attached is as for [store.commitWith], and
+// known may be nil.
+func (t *tables) replace(database string, s *feed.Snapshot, attached bool, known differences) error {
 	return t.relayout(database, func(former layout) (layout, error) {
+		patches := func(table string) bool {
+			_, compared := known[table]
+			return compared && attached && former[table] != nil // unless it has been evicted since
+		}
 		for table := range former {
-			if err := t.empty(database, table); err != nil {
+			if patches(table) {
+				continue
+			} else if err := t.empty(database, table); err != nil {
 				return nil, err
 			}
 		}
@@ -184,11 +191,11 @@ func (t *tables) replace(database string, s *feed.Snapshot, attached bool) error
 		l := layout{}
 		for _, shape := range s.Shapes {
 			c := change{table: validName(shape.Table), columns: joinNames(shape.Columns)}
-			for i, name := range splitNames(c.columns) {
-				l[c.table] = append(l[c.table], column{name, s.Types(shape)[i]})
-			}
+			l[c.table] = exportedColumns(s, shape)
 			err := t.widen(database, c.table, l[c.table])
-			if err == nil && attached && len(shape.Key) <= 1 {
+			if err == nil && patches(c.table) {
+				err = t.patch(database, shape, c, known[c.table])
+			} else if err == nil && attached && len(shape.Key) <= 1 {
 				err = t.exec(insertInto(c.table, c.columns)+selectExported(shape), database)
 			} else if err == nil {
 				err = t.copyRows(database, s, shape, c)
@@ -201,12 +208,16 @@ func (t *tables) replace(database string, s *feed.Snapshot, attached bool) error
 	})
 }
 
+func exportedColumns(s *feed.Snapshot, shape *feed.Shape) (columns []column) {
+	for i, name := range splitNames(joinNames(shape.Columns)) {
+		columns = append(columns, column{name, s.Types(shape)[i]})
+	}
+	return columns
+}
+
 // selectExported is five times as fast as copyRows. It reads only what is stored, and so runs no expression of a tenant's.
 func selectExported(shape *feed.Shape) string {
-	sql := "SELECT ?, " + shape.RowID
-	for _, column := range shape.Key {
-		sql += sqltext.Quoted(shape.Columns[column].Name)
-	}
+	sql := "SELECT ?, " + exportedKey(shape)
 	for _, c := range shape.Columns {
 		sql += ", " + sqltext.Quoted(c.Name)
 	}
