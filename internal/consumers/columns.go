@@ -70,6 +70,9 @@ var plainType = regexp.MustCompile(`^[\w (),]{1,64}$`)
 
 // definition is the inverse of parseColumn.
 func (c column) definition() string {
+	if c.byUser != "" {
+		return c.byUser
+	}
 	sql := sqltext.Quoted(c.Name)
 	if !plainType.MatchString(c.Declared) {
 		c.Declared = affinityOf(c.Declared)
@@ -85,7 +88,7 @@ func (c column) definition() string {
 
 func parseColumn(definition string) column {
 	w := sqltext.Words(definition)
-	c := column{w.Name(), feed.Type{Collation: binary}}
+	c := column{Name: w.Name(), Type: feed.Type{Collation: binary}}
 	for len(w) > 0 {
 		if w.Take("COLLATE") {
 			c.Collation = w.Name()
@@ -93,10 +96,13 @@ func parseColumn(definition string) column {
 			c.Declared = w.Name()
 		}
 	}
+	if c.definition() != definition {
+		c.byUser = definition
+	}
 	return c
 }
 
-// columnsOf returns the sources' columns that a table of the mirror has.
+// columnsOf returns those of a table of the mirror, but for the first two.
 func (t *tables) columnsOf(table string) (columns []column, exists bool, _ error) {
 	err := t.query("SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE AND instr(sql, ?)", func(row []driver.Value) {
 		sql := row[0].(string)
@@ -141,7 +147,9 @@ func (t *tables) widen(database, table string, needed []column) error {
 	columns, retyped, theirs := slices.Clone(present), false, byName(needed)
 	for i, c := range present {
 		name := sqltext.Upper(c.Name)
-		if other, isNeeded := theirs[name]; isNeeded && !actAlike(c.Type, other.Type) {
+		if other, isNeeded := theirs[name]; isNeeded && c.byUser != "" {
+			return fmt.Errorf("its table %.60q has a column %.60q, as you have added to the mirror's; rename that", table, c.Name)
+		} else if isNeeded && !actAlike(c.Type, other.Type) {
 			columns[i].Type = shared(c.Type, other.Type)
 			retyped = retyped || !actAlike(c.Type, columns[i].Type)
 			t.markUntidy(table)
@@ -178,7 +186,7 @@ func (t *tables) widen(database, table string, needed []column) error {
 func (t *tables) rebuild(table string, present, columns []column) error {
 	names, had := "_database, _key", byName(present)
 	for _, c := range columns {
-		if _, kept := had[sqltext.Upper(c.Name)]; kept {
+		if _, kept := had[sqltext.Upper(c.Name)]; kept && !sqltext.HasKeyword(c.byUser, "AS") {
 			names += ", " + sqltext.Quoted(c.Name)
 		}
 	}
@@ -227,7 +235,7 @@ func (t *tables) makeRoom(database, table string, columns, needed []column) ([]c
 			if len(others) == 1 {
 				own[others[0]]++
 			}
-			return len(others) == 0
+			return len(others) == 0 && c.byUser == ""
 		})
 		if err != nil || len(columns) <= maxColumns {
 			return columns, err

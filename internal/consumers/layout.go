@@ -26,6 +26,8 @@ type layout map[string][]column
 type column struct {
 	Name string `json:"name"`
 	feed.Type
+	// byUser is the definition of one that the mirror's user has added.
+	byUser string
 }
 
 // isUntyped reports whether its type is not known.

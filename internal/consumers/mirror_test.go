@@ -179,14 +179,22 @@ func TestATablesColumnsComeAndGoAtOnce(t *testing.T) {
 	})
 }
 
-func TestAUsersIndexOutlastsItsTablesAbsence(t *testing.T) {
+func TestTheMirrorKeepsWhatItsUserHasAdded(t *testing.T) {
 	withFleet(t, func(f *fleet) {
-		f.exec("acme", "CREATE TABLE t(a)")
+		f.exec("acme", "CREATE TABLE t(a, b)", "INSERT INTO t VALUES (1, 2)", "CREATE TABLE u(a)", "INSERT INTO u VALUES (1)")
 		f.check(f.mirrorOnce())
-		f.expect("CREATE INDEX mine ON t(a)", "")
+		for _, sql := range []string{
+			"CREATE INDEX mine ON t(a)", "ALTER TABLE t ADD twice AS (2 * a)", "ALTER TABLE t ADD note TEXT", "UPDATE t SET note = 'n'",
+			strings.Replace(f.ask("SELECT sql FROM sqlite_schema WHERE name = 'u'"), `"u"`, "last_year", 1), "INSERT INTO last_year SELECT * FROM u",
+		} {
+			f.expect(sql, "")
+		}
+		f.exec("acme", "ALTER TABLE t DROP b")
+		f.check(f.mirrorOnce())
+		f.expect("SELECT twice || note || (SELECT count(*) FROM pragma_table_info('t') WHERE name = 'b') FROM t", "2n0")
 		f.delete("acme")
 		f.check(f.mirrorOnce())
-		f.expect("SELECT name FROM sqlite_schema WHERE name = 'mine'", "mine")
+		f.expect("SELECT group_concat(name, ' ' ORDER BY name) FROM sqlite_schema WHERE name NOT GLOB '_flotilla*'", "last_year mine t")
 	})
 }
 

@@ -154,7 +154,7 @@ func (t *tables) alterColumns(database string, a alteration, had []column) (colu
 		name := columnName(c.Name)
 		_, reused := unused[sqltext.Upper(name)]
 		delete(unused, sqltext.Upper(name))
-		switch columns = append(columns, column{name, c.Type}); {
+		switch columns = append(columns, column{Name: name, Type: c.Type}); {
 		case c.kept && !sqltext.SameName(c.Name, c.was):
 			sets = append(sets, sqltext.Quoted(name)+" = "+sqltext.Quoted(columnName(c.was)))
 		case !c.kept && (c.value != nil || reused):
@@ -210,7 +210,7 @@ func (t *tables) replace(database string, s *feed.Snapshot, attached bool, known
 
 func exportedColumns(s *feed.Snapshot, shape *feed.Shape) (columns []column) {
 	for i, name := range splitNames(joinNames(shape.Columns)) {
-		columns = append(columns, column{name, s.Types(shape)[i]})
+		columns = append(columns, column{Name: name, Type: s.Types(shape)[i]})
 	}
 	return columns
 }

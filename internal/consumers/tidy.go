@@ -88,16 +88,19 @@ func (t *tables) survey() (sources map[string][][]column, objects []map[string]b
 	return sources, objects, err
 }
 
-// tidy keeps what one of the user's objects may need.
+// tidy keeps what is the user's, and what one of the user's objects may need.
 func (t *tables) tidy(table string, sources [][]column, objects []map[string]bool) error {
 	present, exists, err := t.columnsOf(table)
 	isNamed := func(name string) bool {
 		return slices.ContainsFunc(objects, func(words map[string]bool) bool { return words[sqltext.Upper(table)] && words[sqltext.Upper(name)] })
 	}
 	switch {
-	case err != nil || !exists || len(sources) == 0 && isNamed(table):
+	case err != nil || !exists:
 		return err
 	case len(sources) == 0:
+		if isUsers, err := t.finds("SELECT 1 FROM main." + sqltext.Quoted(table) + " LIMIT 1"); isUsers || err != nil || isNamed(table) {
+			return err
+		}
 		return t.define("DROP TABLE main." + sqltext.Quoted(table))
 	}
 	types, disputed := map[string]feed.Type{}, map[string]bool{}
@@ -120,8 +123,8 @@ func (t *tables) tidy(table string, sources [][]column, objects []map[string]boo
 				"table", table, "column", c.Name)
 		}
 		if used {
-			changed, columns = changed || !actAlike(c.Type, agreed), append(columns, column{c.Name, agreed})
-		} else if isNamed(c.Name) {
+			changed, columns = changed || !actAlike(c.Type, agreed), append(columns, column{Name: c.Name, Type: agreed})
+		} else if c.byUser != "" || isNamed(c.Name) {
 			columns = append(columns, c)
 		}
 	}

@@ -16,6 +16,10 @@ func TestOffForAllDeletesEveryFeed(t *testing.T) {
 	f := start(t)
 	f.insist("", "feed", "on", "--all")
 	f.create("acme", table, "INSERT INTO t VALUES (1, 'secret')", "DELETE FROM t")
+	f.exec("acme", "CREATE VIRTUAL TABLE words USING fts4(a)")
+	if _, err := f.try(f.Token, "feed", "on", "acme", "--tables", "words_content"); err == nil || !strings.Contains(err.Error(), "not an ordinary table") {
+		t.Errorf("a table that is never recorded: %v", err)
+	}
 	f.Nodes[2].Kill()
 	f.insist("", "feed", "off", "--all") // since one node that nobody hears leads nothing
 	if entries := f.exec("acme", "SELECT count(*) FROM "+feed.TableName+" WHERE id > 0")[0][0][0]; entries != int64(1) {

@@ -11,7 +11,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
@@ -33,7 +35,7 @@ type Shown struct {
 // To prove that a fleet lacks a table would wake all of it. So only a sample is asked, a few at a time until all are found.
 const maxSample, sampleAtOnce = 256, 16
 
-const listTables = "SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage > 0"
+const listTables = "SELECT name, iif(rootpage > 0, '', sql) FROM sqlite_schema WHERE lower(type) = 'table'"
 
 // CheckTables refuses a name that is no ordinary table of a database, or for "" of any. A feed would record nothing for it,
 // and nobody be told.
@@ -50,10 +52,10 @@ func (f *Feeds) CheckTables(ctx context.Context, name string, tables []string) e
 	}
 	missing := slices.Clone(tables)
 	for names := range slices.Chunk(sample, sampleAtOnce) {
-		found, errs := make([][][]hrana.Value, len(names)), make([]error, len(names))
+		found, errs := make([][]string, len(names)), make([]error, len(names))
 		work.Each(names, sampleAtOnce, func(i int, name string) { found[i], errs[i] = f.tablesOf(ctx, name) })
-		for _, row := range slices.Concat(found...) {
-			missing = slices.DeleteFunc(missing, func(table string) bool { return sqltext.SameName(table, row[0].Text()) })
+		for _, recordable := range slices.Concat(found...) {
+			missing = slices.DeleteFunc(missing, func(table string) bool { return sqltext.SameName(table, recordable) })
 		}
 		if len(missing) == 0 {
 			return nil
@@ -91,7 +93,7 @@ func (f *Feeds) sample(ctx context.Context) (names []string, which string, _ err
 	return names, "any database", err
 }
 
-func (f *Feeds) tablesOf(ctx context.Context, name string) (rows [][]hrana.Value, _ error) {
+func (f *Feeds) tablesOf(ctx context.Context, name string) (tables []string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	err := systemsql.Retry(ctx, func() error {
@@ -104,12 +106,16 @@ func (f *Feeds) tablesOf(ctx context.Context, name string) (rows [][]hrana.Value
 		if errors.Is(err, systemsql.ErrNoDatabase) {
 			return errMoved(name)
 		} else if err == nil {
-			rows = results[0].Rows
+			var objects []schema.Object
+			for _, row := range results[0].Rows {
+				objects = append(objects, schema.NewObject("table", row[0].Text(), row[0].Text(), row[1].Text()))
+			}
+			tables = feed.Recordable(objects)
 		}
 		return refusalOf(err)
 	})
 	if errors.Is(err, outcome.ErrUnknown) {
 		return nil, systemsql.Harmless(err)
 	}
-	return rows, err
+	return tables, err
 }

@@ -46,6 +46,20 @@ func isInternal(name string) bool {
 
 func loadCatalog(db sqlite.Aside, s Setting) (catalog, error) {
 	objects, err := db.Schema().Objects()
+	return catalogOf(objects, s), err
+}
+
+// Recordable returns the names of the tables among some objects that a feed can record.
+func Recordable(objects []schema.Object) (names []string) {
+	for name, t := range catalogOf(objects, Setting{}).tables {
+		if t.recorded {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func catalogOf(objects []schema.Object, s Setting) catalog {
 	c, shadow := catalog{tables: map[string]*table{}}, schema.Shadows(objects)
 	for _, o := range objects {
 		switch sum := xxh3.HashString(o.SQL); {
@@ -60,7 +74,7 @@ func loadCatalog(db sqlite.Aside, s Setting) (catalog, error) {
 			c.tables[o.Name] = &table{Shape: Shape{Table: o.Name}, sum: sum, shadow: isShadow, recorded: s.records(o.Name) && !isShadow}
 		}
 	}
-	return c, err
+	return c
 }
 
 // find takes a name as the hook gives it. In a file from elsewhere, that can differ in case from the one in sqlite_schema.

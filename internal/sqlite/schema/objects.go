@@ -17,12 +17,15 @@ type Object struct {
 func (c DB) Objects() (objects []Object, err error) {
 	const query = "SELECT lower(type), name, tbl_name, sql FROM sqlite_schema"
 	err = c.Query(query, func(row result.Row) {
-		o := Object{Type: row.Text(0), Name: row.Text(1), Table: row.Text(2), SQL: row.Text(3)}
-		w := sqltext.Words(o.SQL)
-		o.virtual = w.Take("CREATE") && w.Take("VIRTUAL")
-		objects = append(objects, o)
+		objects = append(objects, NewObject(row.Text(0), row.Text(1), row.Text(2), row.Text(3)))
 	})
 	return objects, err
+}
+
+// NewObject takes a row of sqlite_schema, with its type in lower case.
+func NewObject(kind, name, table, sql string) Object {
+	w := sqltext.Words(sql)
+	return Object{Type: kind, Name: name, Table: table, SQL: sql, virtual: w.Take("CREATE") && w.Take("VIRTUAL")}
 }
 
 // tables lists the tables that are not virtual.
