@@ -194,7 +194,7 @@ func TestTheMirrorKeepsWhatItsUserHasAdded(t *testing.T) {
 		f.expect("SELECT twice || note || (SELECT count(*) FROM pragma_table_info('t') WHERE name = 'b') FROM t", "2n0")
 		f.delete("acme")
 		f.check(f.mirrorOnce())
-		f.expect("SELECT group_concat(name, ' ' ORDER BY name) FROM sqlite_schema WHERE name NOT GLOB '_flotilla*'", "last_year mine t")
+		f.expect("SELECT group_concat(name, ' ' ORDER BY name) FROM sqlite_schema WHERE name NOT GLOB '*_flotilla*'", "last_year mine t")
 	})
 }
 

@@ -1,8 +1,10 @@
 package database
 
 import (
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/feed"
 )
@@ -81,4 +83,19 @@ func TestARevertKnowsARowByItsPrimaryKey(t *testing.T) {
 	deletion = r.commit("DELETE FROM bare")
 	r.commit("INSERT INTO bare VALUES (2)")
 	r.revert(deletion, "a new row")
+}
+
+func TestTheRowsThatARepairChangesAreInTheFeed(t *testing.T) {
+	needFullBuild(t)
+	file, err := os.ReadFile("../sqlite/testdata/by-3.55.0.db")
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := newFake(t, Options{FleetFeed: func() *feed.Setting { return &feed.Setting{On: true, Keep: time.Hour, Edition: 1} }})
+	h.install(1, file)
+	h.expect("ok", integrity)
+	commits := (&follower{h: h, group: 1}).all(10)
+	if last := commits[len(commits)-1]; last.Actor != ownActor || len(last.Changes) == 0 && last.Event != "reset" {
+		t.Errorf("the feed has %s", summaryOf(commits))
+	}
 }

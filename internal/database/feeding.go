@@ -66,9 +66,12 @@ func (f *feeding) finish(t *tenant, r *run) error {
 func (c *Call) readsFeed() bool  { return c.System && c.FeedOrder == feed.Reading }
 func (c *Call) ordersFeed() bool { return c.System && c.FeedOrder != "" && c.FeedOrder != feed.Reading }
 
+// ownActor stands for Flotilla in the feed.
+const ownActor = "flotilla"
+
 func (c *Call) actor() string {
 	if c.System {
-		return cmp.Or(c.Actor, "flotilla")
+		return cmp.Or(c.Actor, ownActor)
 	}
 	return c.Actor
 }

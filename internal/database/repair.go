@@ -105,5 +105,8 @@ func (t *tenant) runRepair(x *executor) (_ []schema.Repaired, changes bool, _ er
 	conn.SetAccess(sqlite.System)
 	conn.StartClock(DefaultImportCheckTime + time.Duration(t.head.Size())*importTimePerByte)
 	tables, err := schema.Repair(conn.Schema())
+	if err == nil && t.feed.recorder != nil {
+		err = t.feed.recorder.Settle(ownActor)
+	}
 	return tables, slices.ContainsFunc(tables, func(r schema.Repaired) bool { return r.Err == nil }), err
 }
