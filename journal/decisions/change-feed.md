@@ -1,5 +1,7 @@
 # The change feed
 
+This is the design of 0.2.0. [The feed at its limits](feed-at-its-limits.md) has what 0.3.0 has changed of it.
+
 **Problem.** A service with 6,000 databases could send no webhook and fill no warehouse without polling all of them, and a restore made that skip postings.
 Nobody could see who had changed a row, or take back one commit. The bars: no cost when off, 15 µs and 250 bytes for a posting when on, month end held with
 99% of commits mirrored within 2 s, and under 1% of a node's CPU for a consumer that waits on 100,000 idle databases.

@@ -164,24 +164,32 @@ func (f *Feeds) addUnheard(ctx context.Context, c *Changes, match auth.Pattern) 
 	cells := slices.DeleteFunc(f.members.View().Cells(), func(cell int) bool { return slices.Contains(c.SilentCells, cell) })
 	unheard, failed := make([][]Version, len(cells)), make([]error, len(cells))
 	work.Each(cells, fanOut, func(i, cell int) {
-		var page []directory.Entry
-		for after, more := "", true; more && failed[i] == nil; {
+		unheard[i], failed[i] = unlisted(c.Databases, match, func(after string) ([]directory.Entry, bool, error) {
 			ctx, cancel := context.WithTimeout(ctx, directoryPatience)
-			page, more, failed[i] = f.members.Directory().InCell(cell).List(ctx, after, pageRows)
-			cancel()
-			for _, e := range page {
-				_, listed := slices.BinarySearchFunc(c.Databases, e.Name, func(v Version, name string) int { return cmp.Compare(v.Name, name) })
-				if after = e.Name; !listed && match.Has(e.Name) {
-					unheard[i] = append(unheard[i], Version{Name: e.Name})
-				}
-			}
-		}
+			defer cancel()
+			return f.members.Directory().InCell(cell).List(ctx, after, pageRows)
+		})
 	})
 	for i, cell := range cells {
 		if c.Databases = append(c.Databases, unheard[i]...); failed[i] != nil {
 			c.SilentCells = append(c.SilentCells, cell)
 		}
 	}
+}
+
+// unlisted returns the names in a directory's pages that a sorted list lacks.
+func unlisted(listed []Version, match auth.Pattern, next func(after string) ([]directory.Entry, bool, error)) (rest []Version, err error) {
+	for after, more := "", true; more && err == nil; {
+		var page []directory.Entry
+		page, more, err = next(after)
+		for _, e := range page {
+			_, found := slices.BinarySearchFunc(listed, e.Name, func(v Version, name string) int { return cmp.Compare(v.Name, name) })
+			if after = e.Name; !found && match.Has(e.Name) {
+				rest = append(rest, Version{Name: e.Name})
+			}
+		}
+	}
+	return rest, err
 }
 
 // collect has nil for a node that is silent. Without places, it asks for all replicas.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -107,5 +108,13 @@ func TestAVersionIsAnotherOnceItsLeaderHasRestarted(t *testing.T) {
 	}
 	if version(1, 1) == version(3, 1) || version(1, 1) != version(1, 3) {
 		t.Errorf("the versions are %s, %s and %s", version(1, 1), version(3, 1), version(1, 3))
+	}
+}
+
+func TestACompleteListHasADatabaseThatNoNodeHolds(t *testing.T) {
+	pages := map[string][]directory.Entry{"": {{Name: "firm1"}, {Name: "firm2"}}, "firm2": {{Name: "firm3"}, {Name: "other"}}}
+	rest, err := unlisted([]Version{{"firm2", "1"}}, "firm*", func(after string) ([]directory.Entry, bool, error) { return pages[after], after == "", nil })
+	if err != nil || !slices.Equal(rest, []Version{{Name: "firm1"}, {Name: "firm3"}}) {
+		t.Errorf("it adds %v: %v", rest, err)
 	}
 }

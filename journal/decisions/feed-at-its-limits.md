@@ -1,0 +1,53 @@
+# The feed at its limits
+
+**Problem.** Testers found that capture held, and that what was built on it did not. Most of their cases had one of three causes: a missing answer was taken for a good one, a bound counted
+things and not bytes, or the mirror differed from its sources by design. Each has its file among the bugs. These are the choices that were not obvious.
+
+## A full disk
+
+A full disk takes no write that makes a file larger, and a deletion must still run. Its entry, or even a `reset` of 30 bytes, may need a new page.
+
+| Option | Outcome |
+|---|---|
+| Trim the oldest entries, as 0.2.0 did | It loses commits that nobody has read |
+| Let the feed grow into the reserve | The leader, the engine and each follower refuse growth. All would need an exception. Not built |
+| Refuse a deletion whose reset does not fit | Built first. Single-row deletions were refused after one page of resets, and two tests failed that promise 500 and 200 of them |
+| A spare page in every feed | It costs each database 4 KiB, and lasts for 130 resets. Not built |
+| **Give the last reset a later time** | Chosen. A cursor has the time, so its reader gets that number again. Entries that are written on a full disk leave room for the first |
+
+A node of 0.2.0 would call that `rewound`, so it waits for cluster version 5.
+
+## Clocks
+
+| Option | Outcome |
+|---|---|
+| Expire only if the reader's and the leader's clocks agree | Built first. It did nothing for a leader that trims, or that dates its commits in the past |
+| A clock in the table that only monotonic time advances, as for keys | An idle database is never written, so its old values would never expire. Not built |
+| Never date an entry before the last | One date in the future would stay for good. Not built |
+| **The median of the cell's clocks, carried on by the monotonic one** | Chosen. A node uses its own while that is within 2 s of it |
+
+## Types
+
+A column's affinity converts what is stored, so it is safe only if every source's values have passed through the same one. INTEGER and NUMERIC count as one, and a `STRICT` table's `ANY` as none.
+
+| Option | Outcome |
+|---|---|
+| The first database's type | It changes the others' values |
+| Edit `sqlite_schema` in place | No copy, but a REAL column stores whole numbers as integers, and indexes depend on collations. Not built |
+| `ALTER TABLE` for each column | SQLite reads the whole schema again each time: over a minute for 300 tables of 100 columns |
+| **Copy the table out and back, without any `ALTER`** | Chosen, also for dropping columns and for adding many to a small table |
+
+A type is taken away before the rows that need that. Giving it back and dropping columns can wait, and take a tenth of the time at most, since any tenant can ask for them again and again.
+
+## Holding up the others
+
+More workers would only have moved the number of hanging databases at which all stop, and would all have read the cluster at once. So steps start 32 at a time, and one that has taken 150 ms no longer counts.
+A step of the mirror that has its page keeps its place, or pages would pile up ahead of the one writer.
+
+That writer is what is left. A database's rows must change in one transaction, and SQLite has one at a time. Comparing first helps a copy anew, but not the first copy of a large database.
+A file for each database would end that, and would not be the one file that reports are run on.
+
+## A setting for all
+
+To refuse while any node is down would have made the command useless when it is needed. To wait until a silent node's knowledge is stale, as revocations do, works only for calls with tokens.
+Asking its mates takes no clock: either one of them tells it, or none hears it, and then it has no majority. It learns of the version from their greeting when it returns.
