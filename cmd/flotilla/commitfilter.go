@@ -84,7 +84,7 @@ func (f *commitFilter) keep(c *feedCommit) (bool, error) {
 		case f.rowid != "" && (!change.isByRowID() || f.rowid != keyText(fieldsOf(change.Key))):
 		case f.row == "":
 			kept = append(kept, change)
-		case change.PrimaryKey == nil && change.isByRowID():
+		case c.mayLackKeys && change.PrimaryKey == nil && change.isByRowID():
 			return false, fmt.Errorf("the commit of %s does not say which columns are the primary key of %q, since it is from before "+
 				"`flotilla cluster upgrade`; use --rowid, or a later --since", c.Time.Format(time.RFC3339), change.Table)
 		case slices.Contains([]string{keyText(change.identity(change.Old)), keyText(change.identity(change.New))}, f.row):

@@ -11,7 +11,7 @@ import (
 func logOf(t *testing.T, f commitFilter, commits ...string) string {
 	kept, err := f.latest(func(yield func(feedCommit, error) bool) {
 		for i, text := range commits {
-			c := feedCommit{Time: noon.Add(time.Duration(i) * time.Minute)}
+			c := feedCommit{Time: noon.Add(time.Duration(i) * time.Minute), mayLackKeys: strings.Contains(text, "earlier")}
 			if err := json.Unmarshal([]byte(text), &c); err != nil {
 				t.Fatal(err)
 			} else if !yield(c, nil) {
@@ -42,10 +42,10 @@ func TestTheLogFindsARowByItsPrimaryKey(t *testing.T) {
 	if got := logOf(t, commitFilter{rowid: "7"}, seventh, eighth); !strings.Contains(got, "t [id=8]") || strings.Contains(got, " 1-") {
 		t.Errorf("--rowid gives\n%s", got)
 	}
-	if got := logOf(t, commitFilter{row: "6"}, strings.Replace(seventh, `["id"]`, "[]", 1)); !strings.Contains(got, "t [rowid=6]") {
+	if got := logOf(t, commitFilter{row: "6"}, strings.Replace(seventh, `"primary_key":["id"],`, "", 1)); !strings.Contains(got, "t [rowid=6]") {
 		t.Errorf("without a primary key, --row gives\n%s", got)
 	}
-	if got := logOf(t, commitFilter{row: "7"}, strings.Replace(eighth, `"primary_key":["id"],`, "", 1)); !strings.Contains(got, "use --rowid") {
+	if got := logOf(t, commitFilter{row: "7"}, strings.Replace(eighth, "primary_key", "earlier", 1)); !strings.Contains(got, "use --rowid") {
 		t.Errorf("for a commit of release 0.2, --row gives\n%s", got)
 	}
 }

@@ -24,14 +24,16 @@ type feedCommit struct {
 	Actor   string       `json:"actor"`
 	Event   feed.Event   `json:"event,omitempty"`
 	Changes []feedChange `json:"changes,omitempty"`
+	// mayLackKeys says that it was recorded before cluster version 5, or read through a node of release 0.2.
+	mayLackKeys bool
 }
 
 type feedChange struct {
 	Table string          `json:"table"`
 	Op    string          `json:"op"`
 	Key   json.RawMessage `json:"key"`
-	// PrimaryKey has its columns if the Key is a rowid. It is nil there if that was recorded before cluster version 5.
-	PrimaryKey []string        `json:"primary_key,omitzero"`
+	// PrimaryKey has the columns of one that is not the Key.
+	PrimaryKey []string        `json:"primary_key,omitempty"`
 	Old        json.RawMessage `json:"old"`
 	New        json.RawMessage `json:"new"`
 }
@@ -57,10 +59,11 @@ func (c *feedChange) isByRowID() bool {
 }
 
 type feedPage struct {
-	Commits []feedCommit
-	Next    string
-	Behind  int
-	On      bool
+	Commits   []feedCommit
+	Next      string
+	Behind    int
+	On        bool
+	KeysAfter *int `json:"keys_after"`
 }
 
 // commits yields a feed from so many entries before its end, up to where that was at the start.
@@ -83,7 +86,7 @@ func (r *remote) commits(ctx context.Context, name string, last int) iter.Seq2[f
 				left = len(page.Commits) + page.Behind
 			}
 			for _, c := range page.Commits {
-				if !yield(c, nil) {
+				if c.mayLackKeys = page.KeysAfter == nil || numberOf(c.Cursor) <= *page.KeysAfter; !yield(c, nil) {
 					return
 				}
 			}

@@ -133,6 +133,10 @@ func TestTheLogSaysWhoChangedARowAndARevertUndoesIt(t *testing.T) {
 	if _, err := f.try(f.Token, "db", "revert", "acme", cursor); err == nil || !strings.Contains(err.Error(), "has changed one of its rows") {
 		t.Errorf("a second time: %v", err)
 	}
+	f.exec("acme", "CREATE TABLE big(id BIGINT PRIMARY KEY)", "CREATE TABLE bare(a)", "INSERT INTO big VALUES (2), (1)", "INSERT INTO bare VALUES (7), (8)")
+	if log := f.run("db", "log", "acme", "--row", "2"); !strings.Contains(log, "big [id=2]") || !strings.Contains(log, "bare [rowid=2]") || strings.Contains(log, "big [id=1]") {
+		t.Errorf("by a key that is not the rowid:\n%s", log)
+	}
 }
 
 func TestOnlyWhatHasChangedIsListedAndNoReadIsBilled(t *testing.T) {

@@ -22,6 +22,7 @@ const flushAt = 64 << 10
 // WriteJSON writes the page of a database with this name, as docs/reference/feed.md describes it.
 func (p *Page) WriteJSON(w io.Writer, name string) error {
 	b := append(make([]byte, 0, 1<<10), `{"commits":[`...)
+	var keysAfter int64 // the last entry that may lack a primary_key
 	for i := range p.Entries {
 		e := &p.Entries[i]
 		b = append(append(separate(b, i), `{"cursor":"`...), e.Cursor.Text(name)...)
@@ -38,6 +39,9 @@ func (p *Page) WriteJSON(w io.Writer, name string) error {
 		b = append(b, `,"changes":[`...)
 		count := 0
 		err := e.eachChange(p.shapes, func(c *Change) (err error) {
+			if len(c.Key) == 0 && c.PrimaryKey == nil {
+				keysAfter = e.Cursor.Seq
+			}
 			if b, count = c.appendJSON(separate(b, count)), count+1; len(b) > flushAt {
 				_, err = w.Write(b)
 				b = b[:0]
@@ -51,6 +55,7 @@ func (p *Page) WriteJSON(w io.Writer, name string) error {
 	}
 	b = append(append(b, `],"next":"`...), p.Next.Text(name)...)
 	b = strconv.AppendInt(append(b, `","behind":`...), p.Behind, 10)
+	b = strconv.AppendInt(append(b, `,"keys_after":`...), keysAfter, 10)
 	_, err := w.Write(append(strconv.AppendBool(append(b, `,"on":`...), p.Setting.On), '}'))
 	return err
 }
@@ -79,7 +84,7 @@ func (c *Change) appendJSON(b []byte) []byte {
 	for i, column := range c.Key {
 		b = appendField(separate(b, i), c.Columns[column].Name, &row[column])
 	}
-	if b = append(b, '}'); c.PrimaryKey != nil {
+	if b = append(b, '}'); len(c.PrimaryKey) > 0 {
 		b = append(b, `,"primary_key":[`...)
 		for i, column := range c.PrimaryKey {
 			b = appendText(separate(b, i), c.Columns[column].Name)
