@@ -152,7 +152,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
         try:
             cast(Any, super())._savepoint_rollback(sid)
         except django.db.Error as e:
-            self._lost = e.__cause__
+            if getattr(e.__cause__, "code", None) != "SQLITE_ERROR":  # as for a savepoint that does not exist
+                self._lost = e.__cause__
             raise
 
     def rollback(self) -> None:
@@ -160,5 +161,5 @@ class DatabaseWrapper(base.DatabaseWrapper):
         `atomic()` seems to have committed. It would swallow an error of its own here too."""
         lost, self._lost = self._lost, None
         super().rollback()
-        if lost and sys.exc_info()[0] is None:
+        if lost and self.commit_on_exit and sys.exc_info()[0] is None:
             raise lost
