@@ -1,5 +1,7 @@
 // Package drivers tests Flotilla's own clients on real nodes.
 //
+// Each client runs one table of cases, and random programs, in the small language of program_test.go.
+//
 // One script of faults serves the clients of all languages. It runs a poster, which is a program
 // in the client's language, and gives it one argument:
 //
