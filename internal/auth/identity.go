@@ -32,6 +32,14 @@ type Identity struct {
 	Skew int64
 	// EarlierAdmin says that the id [EarlierAdmin] revokes it.
 	EarlierAdmin bool
+	// Issuer is of its [Claims.Issuer], or zero if only the node that took it has judged that. It needs format.Fifth.
+	Issuer Digest
+}
+
+// IssuedBy returns the identity with its issuer.
+func (t Identity) IssuedBy(issuer string) Identity {
+	t.Issuer = digestOf(issuer)
+	return t
 }
 
 func identityOf(id string, admin bool, expiry time.Time) Identity {

@@ -139,6 +139,7 @@ type revokedSet struct {
 	earlierAdmin    bool
 	clusters, ended []string
 	signers         []Signer // that have not ended
+	endedIssuers    []Digest
 }
 
 // SetFloor sets the least epoch of all databases, which stands in for any that is lower.
@@ -154,6 +155,12 @@ func (r *Revocations) SetRevoked(revoked Revoked) {
 		earlierAdmin: slices.Contains(revoked.IDs, EarlierAdmin), clusters: revoked.Clusters, ended: revoked.Ended,
 		signers: revoked.goodSigners(),
 	}
+	for _, issuer := range revoked.Ended {
+		set.endedIssuers = append(set.endedIssuers, digestOf(issuer))
+	}
+	if len(set.signers) > 0 {
+		set.endedIssuers = append(set.endedIssuers, digestOf(""))
+	}
 	for _, id := range revoked.IDs {
 		set.digests[digestOf(id)], set.digests[stemOf(id)] = true, true
 	}
@@ -163,7 +170,7 @@ func (r *Revocations) SetRevoked(revoked Revoked) {
 // Revokes reports whether a token is revoked in any way but by its database's epoch.
 func (r *Revocations) Revokes(t Identity) bool {
 	set := r.revoked.Load()
-	return set != nil && (set.digests[t.Digest] || set.digests[t.Stem] ||
+	return set != nil && (set.digests[t.Digest] || set.digests[t.Stem] || set.issuerHasEnded(t) ||
 		t.EarlierAdmin && set.earlierAdmin || t.ExpiresAt != 0 && t.ExpiresAt <= set.through*1e6)
 }
 

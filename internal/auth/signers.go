@@ -83,3 +83,10 @@ func (set *revokedSet) judgeSigned(token Identity, issuer string) error {
 	}
 	return fmt.Errorf("%w, and `flotilla token --admin` now needs `--issuer %s`", ErrRescued, set.signers[0].Name)
 }
+
+// issuerHasEnded is the part of [Revocations.JudgeIssuer] that a leader repeats, since the node that took the call may have
+// missed a rescue. An issuer that it does not know may be one that it has yet to hear of.
+func (set *revokedSet) issuerHasEnded(token Identity) bool {
+	spares := func(s Signer) bool { return s.Spared == token.Digest }
+	return slices.Contains(set.endedIssuers, token.Issuer) && !slices.ContainsFunc(set.signers, spares)
+}

@@ -22,7 +22,8 @@ import (
 //
 // A Visiting call and a Referred reply have a referral: index u64 | rescue u64 | backlog u64.
 // Flags announce a ticket, origin u64 | serial u64 | position, and a position, term u64 | index u64.
-// From format.Third on, another announces the rest of a token: stem u64 | expiry u64 | clock u64 | earlier admin.
+// From format.Third on, another announces the rest of a token: stem u64 | expiry u64 | clock u64 | its flags | [issuer u64].
+// The issuer comes from format.Fifth on.
 const (
 	kindCall        = iota + 1
 	kindReply       // to a call
@@ -59,6 +60,12 @@ const (
 	flagService
 	flagNoDDL = flagRecorded // which only replies have
 	flagFeed  = flagPosition // likewise
+)
+
+// The flags of a token.
+const (
+	tokenEarlierAdmin = 1 << iota
+	tokenIssuer
 )
 
 var le = binary.LittleEndian
@@ -103,7 +110,9 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 	}
 	if t := &c.Token; t.ExpiresAt != 0 {
 		b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(t.Stem)), uint64(t.ExpiresAt)), uint64(m.clock))
-		b = append(b, flag(t.EarlierAdmin, 1))
+		if b = append(b, flag(t.EarlierAdmin, tokenEarlierAdmin)|flag(t.Issuer != 0, tokenIssuer)); t.Issuer != 0 {
+			b = le.AppendUint64(b, uint64(t.Issuer))
+		}
 	}
 	if hasFeed {
 		b = appendText(appendText(b, c.Actor), c.FeedOrder)
@@ -228,7 +237,11 @@ func (d *decoder) call() (m callMessage) {
 		c.Ticket = receipts.Ticket{ID: receipts.ID{Origin: d.u64(), Serial: d.u64()}, Position: d.position()}
 	}
 	if t := &c.Token; flags&flagToken != 0 {
-		t.Stem, t.ExpiresAt, m.clock, t.EarlierAdmin = auth.Digest(d.u64()), int64(d.u64()), int64(d.u64()), d.u8() != 0
+		t.Stem, t.ExpiresAt, m.clock = auth.Digest(d.u64()), int64(d.u64()), int64(d.u64())
+		own := d.u8()
+		if t.EarlierAdmin = own&tokenEarlierAdmin != 0; own&tokenIssuer != 0 {
+			t.Issuer = auth.Digest(d.u64())
+		}
 		d.require(t.ExpiresAt != 0)
 	}
 	if flags&flagFeed != 0 {

@@ -11,7 +11,8 @@ Also: emptied-node-takes-another-clusters-token, emptied-node-commits-without-an
 **Cause.** A node without a cluster passed every issuer, since it had "nothing to serve", and took itself for one of an old version. But the call waited in the router, and ran once the node had joined.
 
 **Fix.** Such a node answers all SQL with `NOT_APPLIED`, in the one function that every call goes through.
+A node that was away during a rescue of `_root` had the same gap until it heard of that, by reading. So from cluster version 5 a call carries its token's issuer, and the leader refuses one that has ended.
 
-**Test.** `api.TestANodeWithoutAClusterLetsNoCallIn`.
+**Tests.** `api.TestANodeWithoutAClusterLetsNoCallIn` and `route.TestALeaderRefusesATokenWhoseIssuerItKnowsToHaveEnded`.
 
-**Cost.** A call that would have waited out the join must be sent again. `/readyz` fails meanwhile, as it did.
+**Cost.** A call that would have waited out the join must be sent again. `/readyz` fails meanwhile, as it did. A forwarded call has eight more bytes.

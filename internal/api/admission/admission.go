@@ -197,6 +197,9 @@ func (g *Controller) call(x *Exchange) database.Call {
 	if g.cluster.Allows(format.Fourth) { // until then it is plain Hrana, as at an older leader
 		c.OwnClient, c.Actor = x.OwnClient, x.Grant.subject
 	}
+	if g.Secure() && g.cluster.Allows(format.Fifth) {
+		c.Token = c.Token.IssuedBy(x.Grant.issuer)
+	}
 	return c
 }
 
