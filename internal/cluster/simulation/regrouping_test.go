@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -57,8 +58,15 @@ func TestNorWhileHalfOfAClusterThatHasGrownSinceMissesIt(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		w.seed = machines[0]
 		w.add(1)
-		if w.revokeBehindACut(machines[0], machines[2:]) == nil {
-			t.Error("it succeeds")
+		w.eventually("a fifth has joined", func() error {
+			if n := len(w.running(machines[0]).node.Fleet().View().Members()); n < 5 {
+				return fmt.Errorf("there are %d", n)
+			}
+			return nil
+		})
+		time.Sleep(15 * time.Second)
+		if err := w.revokeBehindACut(machines[0], machines[2:]); !errors.Is(err, cluster.ErrUnknown) {
+			t.Errorf("it says %v", err)
 		}
 	})
 }
