@@ -172,6 +172,12 @@ func TestAMigrationSaysWhatItHasMadeOfTables(t *testing.T) {
 	}
 }
 
+func TestAStatementThatDoesNotCompileCostsAMigrationNoCopy(t *testing.T) {
+	h, f := withFeed(t, Options{}, feedOn, feedTable)
+	h.expect("ok ok SQLITE_ERROR ok", "BEGIN", "ALTER TABLE t ADD b", "SELECT * FROM missing", "COMMIT")
+	f.expect("schema! t: id=id a=a b=null")
+}
+
 const feedTable = "CREATE TABLE t(id INTEGER PRIMARY KEY, a)"
 
 func TestTheFeedHasWhatWasCommittedAndNothingElse(t *testing.T) {

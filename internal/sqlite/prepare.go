@@ -232,6 +232,9 @@ func (c *Conn) prepare(sql []byte) (*Stmt, int, error) {
 	p := C.fl_prepare(c.c, (*C.char)(unsafe.Pointer(&sql[0])), C.int(len(sql)), &made)
 	c.guard.compiling = false
 	switch {
+	case p.rc == C.SQLITE_ERROR: // such as a missing table, which takes nothing back
+		defer func(before C.uint64_t) { c.c.failures = before }(c.c.failures)
+		return nil, 0, c.error(p.rc)
 	case p.rc != C.SQLITE_OK:
 		return nil, 0, c.error(p.rc)
 	case c.c.stopped != 0: // a virtual table went on without what it was refused
