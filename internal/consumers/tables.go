@@ -97,52 +97,62 @@ func (t *tables) advance(database string, to place) error {
 	return err
 }
 
-// apply first deletes all rows that a commit has changed. So no order of them can break a user's unique index that holds
-// before and after, nor the mirror's own, which takes the keys 1 and 1.0 for the same.
-func (t *tables) apply(database string, commits []commit) (err error) {
-	for i := 0; i < len(commits) && err == nil; i++ {
-		if altered := commits[i].altered; len(altered) > 0 {
-			err = t.alter(database, altered)
-			continue
-		}
-		err = commits[i].eachChange(false, func(c *change) error {
-			if c.inserts {
-				return nil
+// apply stores a new layout once, however many of the commits are migrations.
+func (t *tables) apply(database string, commits []commit) error {
+	each := func(l layout) (_ layout, err error) {
+		for i := 0; i < len(commits) && err == nil; i++ {
+			if err = t.alter(database, l, commits[i].altered); err == nil {
+				err = t.applyRows(database, &commits[i])
 			}
-			return t.write(database, &change{table: c.table, key: c.key})
-		})
-		if err == nil {
-			err = commits[i].eachChange(true, func(c *change) error {
-				if c.columns == "" {
-					return nil
-				}
-				return t.write(database, c)
-			})
 		}
+		return l, err
 	}
+	if slices.ContainsFunc(commits, func(c commit) bool { return len(c.altered) > 0 }) {
+		return t.relayout(database, each)
+	}
+	_, err := each(nil)
 	return err
+}
+
+// applyRows first deletes all rows that a commit has changed. So no order of them can break a user's unique index that holds
+// before and after, nor the mirror's own, which takes the keys 1 and 1.0 for the same.
+func (t *tables) applyRows(database string, commit *commit) error {
+	err := commit.eachChange(false, func(c *change) error {
+		if c.inserts {
+			return nil
+		}
+		return t.write(database, &change{table: c.table, key: c.key})
+	})
+	if err != nil {
+		return err
+	}
+	return commit.eachChange(true, func(c *change) error {
+		if c.columns == "" {
+			return nil
+		}
+		return t.write(database, c)
+	})
 }
 
 func (t *tables) empty(database, table string) error {
 	return t.exec("DELETE FROM main."+sqltext.Quoted(table)+" WHERE _database = ?", database)
 }
 
-// alter follows a migration in place.
-func (t *tables) alter(database string, altered []alteration) error {
-	return t.relayout(database, func(l layout) (_ layout, err error) {
-		for _, a := range altered {
-			had, existed := l[a.table]
-			if delete(l, a.table); len(a.columns) > 0 {
-				l[a.table], err = t.alterColumns(database, a, had)
-			} else if existed {
-				err = t.empty(database, a.table)
-			}
-			if err != nil {
-				break
-			}
+// alter follows a migration in place, and changes the database's layout to match.
+func (t *tables) alter(database string, l layout, altered []alteration) (err error) {
+	for i := 0; i < len(altered) && err == nil; i++ {
+		a := altered[i]
+		had, existed := l[a.table]
+		if delete(l, a.table); existed { // perhaps only since the stored layout
+			t.markUntidy(a.table)
 		}
-		return l, err
-	})
+		if len(a.columns) > 0 {
+			l[a.table], err = t.alterColumns(database, a, had)
+		} else if existed {
+			err = t.empty(database, a.table)
+		}
+	}
+	return err
 }
 
 // alterColumns returns those that the table has now. A database's rows are NULL in all others, before and after.
@@ -161,10 +171,11 @@ func (t *tables) alterColumns(database string, a alteration, had []column) (colu
 			sets, args = append(sets, sqltext.Quoted(name)+" = ?"), append(args, c.value)
 		}
 	}
+	needed := slices.Clone(columns)
 	for _, name := range slices.Sorted(maps.Keys(unused)) {
-		sets = append(sets, sqltext.Quoted(name)+" = NULL")
+		sets, needed = append(sets, sqltext.Quoted(name)+" = NULL"), append(needed, unused[name])
 	}
-	if err := t.widen(database, a.table, columns); err != nil || len(sets) == 0 {
+	if err := t.widen(database, a.table, needed); err != nil || len(sets) == 0 {
 		return columns, err
 	}
 	return columns, t.exec("UPDATE main."+sqltext.Quoted(a.table)+" SET "+strings.Join(sets, ", ")+" WHERE _database = ?", append(args, database)...)
