@@ -85,6 +85,7 @@ func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ err
 	}
 	var damage error
 	var rootLost int64
+	var earlier []Object // the last few of each group before its chosen one
 	for _, group := range groups {
 		h, err := a.History(ctx, Database{Group: group}, new(PackView))
 		if err != nil {
@@ -101,6 +102,7 @@ func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ err
 			sure--
 		}
 		last := docs[sure]
+		earlier = append(earlier, docs[max(sure-listsPerSplit, 0):sure]...)
 		l := &List{Time: last.To.Time, group: group, index: last.To.Index}
 		if sure < len(docs)-1 {
 			l.Doubted = new(List)
@@ -120,7 +122,29 @@ func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ err
 	}
 	lists = slices.DeleteFunc(lists, func(l *List) bool { return l.Parts != nil && l.Time < rootLost })
 	slices.SortFunc(lists, func(a, b *List) int { return cmp.Or(cmp.Compare(b.Rescues, a.Rescues), cmp.Compare(b.Time, a.Time)) })
+	if damage == nil {
+		lists, damage = fillSplits(ctx, a, lists, earlier)
+	}
 	return lists, damage
+}
+
+// listsPerSplit is how many lists a shard may save after its split, before its heir has saved one.
+const listsPerSplit = 4
+
+// fillSplits appends those of some earlier lists that have names which none of the others covers yet.
+func fillSplits(ctx context.Context, a *Archive, lists []*List, earlier []Object) ([]*List, error) {
+	for _, o := range slices.Backward(earlier) {
+		if Unlisted(lists) == 0 {
+			break
+		}
+		l := &List{Time: o.To.Time}
+		if err := a.Read(ctx, o, l); err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		} else if more := append(slices.Clip(lists), l); Unlisted(more) < Unlisted(lists) {
+			lists = more
+		}
+	}
+	return lists, nil
 }
 
 // listsShard reports whether any of a history's lists shows that they are a shard's.

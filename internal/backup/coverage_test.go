@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"errors"
 	"testing"
 	"time"
@@ -40,6 +41,21 @@ func TestListsMustCoverAllNames(t *testing.T) {
 	} {
 		if got := Unlisted(lists); got != want {
 			t.Errorf("%v of the names are unlisted, want %v", got, want)
+		}
+	}
+}
+
+func TestASplitLeavesNoNamesUnlistedBeforeItsHeirIsSaved(t *testing.T) {
+	a := newCatalog(t)
+	for i, saved := range []struct{ group, from, to uint64 }{{1, 0, Hashes}, {1, 0, 7}, {2, 7, Hashes}} {
+		at := int64(i + 1)
+		list, _ := json.Marshal(List{From: saved.from, To: saved.to})
+		_, err := a.PutDocument(t.Context(), Database{Group: saved.group}, Point{}, Point{Index: uint64(at), Time: at * second}, list)
+		must(t, err)
+	}
+	for at, want := range map[int64]int{1: 1, 2: 2, 3: 2} {
+		if lists, err := a.Lists(t.Context(), time.Unix(at, 0)); err != nil || len(lists) != want || Unlisted(lists) > 0 {
+			t.Errorf("at %d s, %d lists leave out %v: %v", at, len(lists), Unlisted(lists), err)
 		}
 	}
 }

@@ -109,3 +109,22 @@ func (a Catalog) sweepErased(ctx context.Context, z Horizon) error {
 func (s *Spool) DropUnfinishedPacks(ctx context.Context, node string) error {
 	return s.archive.store.DropUnfinished(ctx, "packs/"+node+"/")
 }
+
+// LeaveOutErased drops the names whose database is marked as erased in a later archive of the same cluster.
+func (c *Census) LeaveOutErased(ctx context.Context, later Catalog) error {
+	marks, err := later.marks(ctx, erased)
+	marked := map[digest][]uint64{}
+	for _, e := range marks {
+		marked[e.name] = append(marked[e.name], e.Group)
+	}
+	c.Names = slices.DeleteFunc(c.Names, func(name string) bool {
+		groups := marked[later.nameDigest(name)]
+		if err != nil || len(groups) == 0 {
+			return false
+		}
+		var h *Holding
+		h, err = c.Holding(ctx, name)
+		return err == nil && slices.ContainsFunc(h.Lives, func(l *Life) bool { return slices.Contains(groups, l.Group) })
+	})
+	return err
+}

@@ -63,3 +63,17 @@ func TestAnUndeleteThatIsUnderWayDoesNotOutlastAnErasure(t *testing.T) {
 	}
 	s.want(1, "", "db describe acme")
 }
+
+func TestARecoveryOfAnEarlierArchiveLeavesOutWhatWasErasedSince(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme", "shop")
+	s.start()
+	before, first := now(), s.awaitSaved().Archive
+	s.want(0, "", "backup stop")
+	s.start()
+	s.want(0, "", "db erase acme --yes")
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --at "+before, "--from", first)
+	s.want(1, "", "db describe acme")
+}

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -29,4 +31,17 @@ func TestDeletionsThatAreSlowToSaveRaiseNoAlarmAndRefuseNoUndelete(t *testing.T)
 	release()
 	s.want(0, "Undeleted", "db undelete acme")
 	s.wantRows("acme", 1)
+}
+
+func TestARevocationWaitsForUploadsThatAreSlow(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.bucket.OnPut(func(key string) {
+		if strings.Contains(key, "/db/") {
+			time.Sleep(7 * time.Second) // for the settings, and again for their marker
+		}
+	})
+	s.want(0, "", "db revoke acme")
 }

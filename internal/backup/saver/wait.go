@@ -19,6 +19,8 @@ type Saved struct {
 	Documented bool `json:",omitempty"`
 	// Saving says that the node may write to the archive, and that its last job for the database has not failed.
 	Saving bool `json:",omitempty"`
+	// Busy says that a job for the database is under way, beside a store that answers.
+	Busy bool `json:",omitempty"`
 	// Present, unless it is zero, has all the writes that were wanted, whether or not the node knows them to be saved.
 	Present backup.Point `json:",omitzero"`
 	// Stalled says that it is no use to ask again soon.
@@ -51,6 +53,7 @@ func (s *Saver) Save(ctx context.Context, group uint64, upTo time.Time) (saved S
 			saved.Present = present.now.Point
 		}
 		saved.Documented = d.hasDocument() || d.documentSavedAt.After(asked)
+		saved.Busy = d.busy && s.chores[readingKey].runsFor() < uploadPatience
 		whole := d.has(present.now.Point) && saved.Documented
 		if whole || saved.Time.After(asked) { // nothing later has been confirmed
 			saved.Time = asked
@@ -62,6 +65,9 @@ func (s *Saver) Save(ctx context.Context, group uint64, upTo time.Time) (saved S
 		}
 		return saved.Enough || whole || s.databases[group] != d || !s.mayWrite()
 	})
+	if saved.Busy && !saved.Documented {
+		s.checkKeyNow.ring()
+	}
 	return saved, nil
 }
 

@@ -20,6 +20,9 @@ import (
 // savePatience is how long a database's last writes are waited for. They take one upload.
 const savePatience = 3 * time.Second
 
+// slowUploadPatience is how long settings are waited for while their upload is under way. A client waits for longer.
+const slowUploadPatience = 40 * time.Second
+
 // want asks a leader to save a database up to a time, or with none up to the present.
 type want struct {
 	Group uint64
@@ -73,9 +76,13 @@ func (b *Backup) AwaitSaved(ctx context.Context, name string) bool {
 func (b *Backup) AwaitSettings(ctx context.Context, name string) bool {
 	for began := time.Now(); ; {
 		now := b.awaitPresent(ctx, name)
+		patience := env.Patience
+		if now.Busy {
+			patience = slowUploadPatience
+		}
 		if now.Enough || now.Documented {
 			return true
-		} else if !now.Saving || now.Stalled || time.Since(began) > env.Patience {
+		} else if !now.Saving || now.Stalled && !now.Busy || time.Since(began) > patience {
 			return false
 		}
 	}

@@ -328,6 +328,11 @@ func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
 	if err == nil {
 		r.census, err = r.from.Census(ctx, lists, r.at.Time, view)
 	}
+	for _, s := range r.sequels {
+		if err == nil && s.own && !s.parted {
+			err = r.census.LeaveOutErased(ctx, s.Catalog)
+		}
+	}
 	if err != nil {
 		return err
 	}
