@@ -32,7 +32,7 @@ func TestAnOffsetThatTheNativeClientMayHaveSwappedIsRefused(t *testing.T) {
 func TestAScriptThatLeavesASettingToLaterCallsIsRefused(t *testing.T) {
 	t.Parallel()
 	h := withTable(t, Options{})
-	for _, name := range []string{"recursive_triggers", "query_only", "legacy_alter_table"} {
+	for _, name := range []string{"recursive_triggers", "query_only", "legacy_alter_table", "ignore_check_constraints"} {
 		script := "PRAGMA " + name + " = ON; SELECT 1;"
 		h.expect("SQLITE_MISUSE ok", sequence(script), closeStream)
 		h.expect("ok ok", sequence(script+"PRAGMA "+name+" = OFF"), closeStream)

@@ -20,6 +20,7 @@ var ForeignKeysOff = Setting{"foreign_keys", false}
 // Settings are those without which a statement succeeds with another effect. Without the others it fails.
 var Settings = [...]Setting{
 	ForeignKeysOff, {"query_only", true}, {"recursive_triggers", true}, {"legacy_alter_table", true},
+	{"ignore_check_constraints", true}, // without which INSERT OR IGNORE leaves a row out
 }
 
 func (s Setting) String() string {

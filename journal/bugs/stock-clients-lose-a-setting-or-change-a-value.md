@@ -8,7 +8,7 @@ Also: script-loses-its-recursive-triggers, go-connectors-pragma-ends-with-its-fi
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A script turned `recursive_triggers` or `query_only` on, and later calls had it off | Only foreign keys had to be turned back | Any setting that a script leaves is refused |
+| A script turned `recursive_triggers` or `query_only` on, and later calls had it off | Only foreign keys had to be turned back | Any setting that a script leaves is refused. `ignore_check_constraints` counts too, since without it `INSERT OR IGNORE` drops a row |
 | A Go `Connector` turned foreign keys off in its second statement, and a later `REPLACE` cascaded | With a baton the stream seemed to last, but the pool drops it | The `OFF` is noted as missed until an `ON`, so the token's other streams set off no action. It is not refused, since a `sql.Conn` keeps it. The other settings are |
 | `last_insert_rowid()` stored 0 behind an upsert that had updated | Any `INSERT` counted as setting it | A write that would store that 0 is refused. So is a read behind an `UPDATE` or `DELETE`, unless its call also reads `changes()`, as wrappers do after each write |
 | The native package's `exec()` sent `LIMIT a, b` as `LIMIT a OFFSET b`, and a `DELETE` took the wrong rows | The package prints each statement anew | Its reprinted writes with `OFFSET` are refused, since both spellings arrive alike |
