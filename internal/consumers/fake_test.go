@@ -44,6 +44,7 @@ type fleet struct {
 	foreign  bool            // another cluster answers, which has no database
 	earlier  bool            // it is at cluster version 4
 	onRead   func(name string)
+	unaware  bool // the node that is read has yet to hear that the feed is on
 	exports  int
 	log      bytes.Buffer
 	registry *prometheus.Registry
@@ -215,8 +216,11 @@ func (f *fleet) read(ctx context.Context, name, after string, last, limit int, o
 		err = errNotFound
 	case f.foreign:
 		err = errUnavailable
+	case f.unaware:
+		p.Next = feed.Cursor{Group: d.group}
 	case d == nil:
 		p = feed.OfDeleted(from, time.Now())
+		p.Edition = f.setting.Edition
 	default:
 		s := feed.Source{Group: d.group, Fleet: f.setting, Now: time.Now(), Room: math.MaxInt64, Query: d.query}
 		if last >= 0 {

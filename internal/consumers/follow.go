@@ -48,9 +48,10 @@ const (
 	maxFresh, maxAgain, maxCopies = 2048, 512, 256
 	// listPause is the least time between two lists, and so between two reads of a busy database.
 	listPause = 500 * time.Millisecond
-	// A database waits twice as long after each failure. With Once it is given up after attemptsOnce, and so is a list.
-	firstBackoff, maxBackoff = 250 * time.Millisecond, 30 * time.Second
-	attemptsOnce             = 5
+	// A database waits twice as long after each failure. With Once it is given up after attemptsOnce, as is a list, or
+	// when its attempts have failed for failingOnce.
+	firstBackoff, maxBackoff  = 250 * time.Millisecond, 30 * time.Second
+	attemptsOnce, failingOnce = 5, time.Minute
 )
 
 // A place is how far a consumer is with one database.
@@ -90,7 +91,8 @@ type source struct {
 	listed   string
 	relisted time.Time // since its step began, if it has been
 	failures int
-	awaited  bool // it was due after the first list, and has not been done since
+	failing  time.Duration // for which those have run
+	awaited  bool          // it was due after the first list, and has not been done since
 	// With Once, goal is the number of the entry at which its feed ended when it was first read.
 	goal int64
 }
@@ -274,6 +276,7 @@ func (f *follower) enqueue(s *source) {
 func (f *follower) serve(ctx context.Context, s *source, turn *turn) {
 	var t task
 	f.update(func() { t, s.relisted = task{s.name, s.place, s.listed, turn}, time.Time{} })
+	began := time.Now()
 	reached, left, err := f.step(ctx, t)
 	if ctx.Err() != nil {
 		return
@@ -281,7 +284,9 @@ func (f *follower) serve(ctx context.Context, s *source, turn *turn) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if s.place = reached; reached.cursor != t.from.cursor {
-		s.failures = 0
+		s.failures, s.failing = 0, 0
+	} else if err != nil {
+		s.failing += time.Since(began)
 	}
 	switch {
 	case f.Once && s.reachesGoal(left):
@@ -304,7 +309,7 @@ func (s *source) reachesGoal(left int64) bool {
 }
 
 func (f *follower) advance(s *source, done bool) {
-	if s.failures = 0; done && s.relisted.IsZero() {
+	if s.failures, s.failing = 0, 0; done && s.relisted.IsZero() {
 		f.finish(s)
 		return
 	} else if done {
@@ -327,7 +332,7 @@ func (f *follower) fail(s *source, err error) {
 	s.failures++
 	backoff := min(firstBackoff<<min(s.failures-1, 10), maxBackoff)
 	f.Logger.Warn("cannot go on with a database", "database", s.name, "attempt", s.failures, "error", err)
-	if f.Once && s.failures >= attemptsOnce {
+	if f.Once && (s.failures >= attemptsOnce || s.failing > failingOnce) {
 		f.incomplete.Failed = append(f.incomplete.Failed, s.name)
 		f.finish(s)
 		return

@@ -137,7 +137,7 @@ func (m *mirror) step(ctx context.Context, t task) (_ place, left int64, _ error
 }
 
 func (m *mirror) read(ctx context.Context, t task, after string, limit int) (*page, error) {
-	return m.pages.fetch(ctx, t.turn, func(b client.Buffer) error { return m.Cluster.Changes(ctx, t.name, after, limit, b) })
+	return m.pages.fetch(ctx, t, func(b client.Buffer) error { return m.Cluster.Changes(ctx, t.name, after, limit, b) })
 }
 
 // needsCopy is also true of a migration that does not say which types its columns have, as before cluster version 5.
@@ -186,7 +186,7 @@ func (m *mirror) remove(t task, to place) (_ place, left int64, _ error) {
 
 // copy gives a database the rows of an export, or none if its feed is off.
 func (m *mirror) copy(ctx context.Context, t task) (_ place, left int64, _ error) {
-	p, err := m.pages.fetch(ctx, t.turn, func(b client.Buffer) error {
+	p, err := m.pages.fetch(ctx, t, func(b client.Buffer) error {
 		return m.Cluster.LastChanges(ctx, t.name, 0, b) // which also starts a feed that is on for all
 	})
 	switch {

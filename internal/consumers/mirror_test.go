@@ -269,3 +269,14 @@ func TestACopyAnewWritesOnlyWhatDiffers(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatHasNotHeardOfTheFeedLeavesNoDatabaseOut(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.exec("acme", "CREATE TABLE t(a)", "INSERT INTO t VALUES (1)")
+		f.unaware = true
+		f.expectFailed("acme")
+		f.unaware = false
+		f.check(f.mirrorOnce())
+		f.expect("SELECT a FROM t", "1")
+	})
+}

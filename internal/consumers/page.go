@@ -23,6 +23,7 @@ type page struct {
 	next    string
 	behind  int64
 	on      bool
+	edition *int64 // only if the feed is off, and not from a node of release 0.2
 }
 
 // A commit has changes, unless it is an event.
@@ -78,12 +79,13 @@ func parsePage(s *spool) (*page, error) {
 		Next    string
 		Behind  int64
 		On      bool
+		Edition *int64
 	}
 	_, err := io.Copy(&o, s.reader(span{0, s.size}))
 	if err == nil {
 		err = json.Unmarshal(o.outline, &outline)
 	}
-	p := &page{s, make([]commit, len(outline.Commits)), outline.Next, outline.Behind, outline.On}
+	p := &page{s, make([]commit, len(outline.Commits)), outline.Next, outline.Behind, outline.On, outline.Edition}
 	r := parser{texts: map[string]string{}}
 	for i := 0; i < len(p.commits) && err == nil; i++ {
 		if outline.Commits[i] >= uint(len(o.commits)) {

@@ -108,7 +108,7 @@ func (s *sender) step(ctx context.Context, t task) (_ place, left int64, _ error
 			return at, 0, err
 		}
 	}
-	p, err := s.pages.fetch(ctx, t.turn, func(b client.Buffer) error { return s.Cluster.Changes(ctx, t.name, at.cursor, sendBatch, b) })
+	p, err := s.pages.fetch(ctx, t, func(b client.Buffer) error { return s.Cluster.Changes(ctx, t.name, at.cursor, sendBatch, b) })
 	if client.NotFound(err) && at.cursor == "" { // it has never been listed as there
 		err = moveTo(place{})
 		return at, 0, err

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/cluster/feeds"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 )
 
@@ -43,7 +44,7 @@ func newPager(dir string, parsesChanges bool) *pager {
 }
 
 // fetch returns the page that read writes. It must be closed. read is repeated once there is room for a large one.
-func (p *pager) fetch(ctx context.Context, t *turn, read func(client.Buffer) error) (*page, error) {
+func (p *pager) fetch(ctx context.Context, t task, read func(client.Buffer) error) (*page, error) {
 	s := &spool{pager: p}
 	err := read(s)
 	if errors.Is(err, errLargePage) {
@@ -57,6 +58,9 @@ func (p *pager) fetch(ctx context.Context, t *turn, read func(client.Buffer) err
 	var fetched *page
 	if err == nil {
 		fetched, err = parsePage(s)
+	}
+	if err == nil && fetched.edition != nil && *fetched.edition < feeds.EditionOf(t.version) {
+		err = errors.New("a node has yet to hear of the feed's last setting") // and an idle database would not be listed again
 	}
 	if err != nil {
 		s.close()

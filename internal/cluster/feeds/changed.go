@@ -72,6 +72,14 @@ func (c *Changes) Silence() error {
 	return fmt.Errorf("the nodes %v do not answer", c.SilentNodes)
 }
 
+// EditionOf returns that of the setting for all, as the node knew it that listed a version, or zero.
+func EditionOf(version string) (edition int64) {
+	if parts := strings.Split(version, "."); len(parts) > 3 {
+		edition, _ = strconv.ParseInt(parts[3], 16, 64)
+	}
+	return edition
+}
+
 // Start returns the cursor ahead of all that the listed database has, or "" if it may be deleted. Unlike "", that has its
 // reader told of a deletion.
 func (v Version) Start() string {

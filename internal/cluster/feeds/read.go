@@ -113,6 +113,7 @@ func (f *Feeds) readOnce(ctx context.Context, q Query) (a Answer, err error) {
 	switch {
 	case errors.Is(err, outcome.ErrNotFound) && q.After != feed.Cursor{}:
 		p := feed.OfDeleted(q.After, f.Wall())
+		p.Edition = f.All().Edition
 		if len(p.Entries) == 0 {
 			return Answer{Page: p}, nil
 		}

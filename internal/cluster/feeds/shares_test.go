@@ -21,7 +21,7 @@ func TestSlowReadersTakeOnlyTheirShare(t *testing.T) {
 		}
 		return err == nil
 	}
-	if !takes(1, "bolt") || !takes(1, "bolt") || takes(2, "bolt") {
+	if !takes(1, "bolt") || !takes(3, "bolt") || takes(2, "bolt") {
 		t.Error("a database's share is not two large entries")
 	}
 	for i := range 10 {

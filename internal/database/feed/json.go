@@ -56,6 +56,9 @@ func (p *Page) WriteJSON(w io.Writer, name string) error {
 	b = append(append(b, `],"next":"`...), p.Next.Text(name)...)
 	b = strconv.AppendInt(append(b, `","behind":`...), p.Behind, 10)
 	b = strconv.AppendInt(append(b, `,"keys_after":`...), keysAfter, 10)
+	if !p.Setting.On {
+		b = strconv.AppendInt(append(b, `,"edition":`...), p.Edition, 10)
+	}
 	_, err := w.Write(append(strconv.AppendBool(append(b, `,"on":`...), p.Setting.On), '}'))
 	return err
 }

@@ -73,6 +73,8 @@ type Page struct {
 	// Behind is how many more there were.
 	Behind  int64
 	Setting Setting
+	// Edition is that of the setting for all, as its Source knew it.
+	Edition int64
 
 	shapes map[int64]*Shape
 }
@@ -161,7 +163,7 @@ func (s Source) Last(entries int) (Cursor, error) {
 
 // Read returns up to limit entries after a cursor.
 func (s Source) Read(after Cursor, limit int) (p Page, _ error) {
-	p.Next = after
+	p.Next, p.Edition = after, s.Fleet.Edition
 	for began := time.Now(); ; {
 		v, err := s.look(p.Next.position, limit, 0)
 		if err != nil {
