@@ -127,6 +127,8 @@ func (r *Record) date(ctx context.Context, a Catalog) error {
 			r.coverage.Time = min(r.coverage.Time, r.stored.Add(storedGrain).UnixMicro())
 		} else if item.Name == beatKey {
 			r.beatStored = item.Stored
+		} else if item.Name == keyName {
+			r.started = min(r.started, item.Stored.Add(storedGrain).UnixMicro())
 		}
 	}
 	return err

@@ -9,19 +9,20 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/database/door"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 // While backup is on, a migration records in its own transaction the bookmark of the state that it found.
 const (
-	createBookmarks = `CREATE TABLE IF NOT EXISTS libsql_flotilla_before (
+	createBookmarks = `CREATE TABLE IF NOT EXISTS ` + door.BookmarkTable + ` (
 	migration TEXT PRIMARY KEY, bookmark TEXT NOT NULL
 ) WITHOUT ROWID`
-	writeBookmark = `REPLACE INTO libsql_flotilla_before VALUES (?, ?)`
-	readBookmark  = `SELECT bookmark FROM libsql_flotilla_before WHERE migration = ?`
+	writeBookmark = `REPLACE INTO ` + door.BookmarkTable + ` VALUES (?, ?)`
+	readBookmark  = `SELECT bookmark FROM ` + door.BookmarkTable + ` WHERE migration = ?`
 	// Those that a restore has run in its file all have the bookmark of the state that the first one found.
-	readSharers = `SELECT migration FROM libsql_flotilla_before WHERE migration != ?1
-		AND bookmark = (SELECT bookmark FROM libsql_flotilla_before WHERE migration = ?1)`
+	readSharers = `SELECT migration FROM ` + door.BookmarkTable + ` WHERE migration != ?1
+		AND bookmark = (SELECT bookmark FROM ` + door.BookmarkTable + ` WHERE migration = ?1)`
 )
 
 // UseBookmarks names what returns the bookmark of a database whose write lock is held, or nothing. It must

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -63,4 +64,19 @@ func TestAnImportOfAnExportWithAFeedCanBeRepeated(t *testing.T) {
 	s.want(0, "", "db import copy", file)
 	s.exec("copy", insert)
 	s.want(1, "differs from the file", "db import copy", file)
+}
+
+func TestAnImportedFileLeadsIntoNoEarlierDatabasesBackup(t *testing.T) {
+	t.Parallel()
+	s, file := newSite(t, 1), filepath.Join(t.TempDir(), "acme.db")
+	s.create("acme")
+	s.start()
+	s.want(0, "", "migrate", s.migration("001_more", "CREATE TABLE more (n)"))
+	s.want(0, "", "db export acme", file)
+	s.must(s.node().Delete("acme"))
+	s.want(0, "", "db import acme", file)
+	s.want(0, "", "migrate --withdraw 001_more")
+	if code, out := s.try("db restore acme --before-migration 001_more"); code == 0 || !strings.Contains(out, "no saved state") {
+		t.Errorf("it exited with %d: %s", code, out)
+	}
 }

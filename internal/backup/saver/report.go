@@ -295,7 +295,7 @@ func (s *Saver) reportDatabases(r *Report) {
 		if lag > MaxLag && !s.takesOver(d) {
 			r.Behind++
 		}
-		r.Lag = max(r.Lag, min(lag, time.Since(s.archive.Started)))
+		r.Lag = max(r.Lag, min(lag, max(time.Since(s.archive.Started), time.Since(s.started)))) // its starter's clock may be fast
 		r.noteLag(d.Database, lag)
 		if d.awaits(s.verifyFrom) {
 			r.Unverified++

@@ -7,7 +7,8 @@
 //	undelete, recovery, rescue        kept     kept            kept           kept
 //
 // A result and the feed have rows that may have been deleted since, and a node acts on what a result says. So they stay
-// with their database. A salvaged file is a replica as it lay on its disk, and has its edits when it is imported.
+// with their database, and so do the bookmarks of its migrations, which lead into its name's backup.
+// A salvaged file is a replica as it lay on its disk, and has its edits when it is imported.
 package door
 
 import (
@@ -35,11 +36,18 @@ func leave(file *sqlite.Conn, editFeed Edit) error {
 	if err := keys.EraseResults(file); err != nil {
 		return err
 	}
-	return cmp.Or(dropReceipt(file), editFeed(file))
+	return cmp.Or(drop(file, receiptTable), drop(file, BookmarkTable), editFeed(file))
+}
+
+// BookmarkTable has the bookmark of the state that each migration found.
+const BookmarkTable = sqlite.ReservedPrefix + "_before"
+
+func drop(file *sqlite.Conn, table string) error {
+	return file.StepAside(func(db sqlite.Aside) error { return db.Run("DROP TABLE IF EXISTS "+table, nil) })
 }
 
 // Stays reports whether a table is no part of what a file takes to another database.
 func Stays(table string) bool {
-	return slices.ContainsFunc([]string{feed.TableName, feed.CursorTable, receiptTable},
+	return slices.ContainsFunc([]string{feed.TableName, feed.CursorTable, receiptTable, BookmarkTable},
 		func(own string) bool { return sqltext.SameName(table, own) })
 }

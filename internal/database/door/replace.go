@@ -51,10 +51,6 @@ func Receipt(file *sqlite.Conn) (receipt []byte, _ error) {
 	return receipt, unlessMissing(err)
 }
 
-func dropReceipt(file *sqlite.Conn) error {
-	return file.StepAside(func(db sqlite.Aside) error { return db.Run("DROP TABLE IF EXISTS "+receiptTable, nil) })
-}
-
 func unlessMissing(err error) error {
 	if err != nil && strings.Contains(err.Error(), "no such") {
 		return nil
