@@ -118,13 +118,13 @@ func (a Catalog) Record(ctx context.Context) (*Record, error) {
 	return r, r.readHeads(ctx, a)
 }
 
-// date notes when the store took the coverage, which cannot have been whole up to later, whatever a fast clock has said.
+// date notes when the store took the coverage.
 func (r *Record) date(ctx context.Context, a Catalog) error {
 	items, err := a.store.List(ctx, "")
 	for _, item := range items {
 		if item.Name == coverageKey {
 			r.stored = item.Stored
-			r.coverage.Time = min(r.coverage.Time, r.stored.Add(storedGrain).UnixMicro())
+			r.EndsBy(time.Now())
 		} else if item.Name == beatKey {
 			r.beatStored = item.Stored
 		} else if item.Name == keyName {
@@ -132,6 +132,14 @@ func (r *Record) date(ctx context.Context, a Catalog) error {
 		}
 	}
 	return err
+}
+
+// EndsBy is told a time after which the cluster cannot have run. A coverage that is later shows that the nodes' clocks were
+// fast, so the store's is taken in their place. Otherwise that one may be the one that is wrong.
+func (r *Record) EndsBy(t time.Time) {
+	if time.UnixMicro(r.coverage.Time).After(t.Add(storedGrain)) {
+		r.coverage.Time = min(r.coverage.Time, r.stored.Add(storedGrain).UnixMicro())
+	}
 }
 
 // LastAlive returns when the archive last heard from its cluster, by the clock of the coverage. It goes by the store's

@@ -3,6 +3,8 @@ package backup
 import (
 	"encoding/json"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -56,6 +58,20 @@ func TestASplitLeavesNoNamesUnlistedBeforeItsHeirIsSaved(t *testing.T) {
 	for at, want := range map[int64]int{1: 1, 2: 2, 3: 2} {
 		if lists, err := a.Lists(t.Context(), time.Unix(at, 0)); err != nil || len(lists) != want || Unlisted(lists) > 0 {
 			t.Errorf("at %d s, %d lists leave out %v: %v", at, len(lists), Unlisted(lists), err)
+		}
+	}
+}
+
+func TestTheStoresClockCountsOnlyIfTheNodesAreShownToBeFast(t *testing.T) {
+	a, ctx, now := newCatalog(t), t.Context(), time.Now()
+	a.Started = time.Unix(1, 0)
+	stored := now.Add(-time.Hour)
+	for claimed, want := range map[time.Time]time.Time{now: now, now.Add(time.Hour): stored} {
+		must(t, a.PutCoverage(ctx, Coverage{Time: claimed.UnixMicro()}))
+		must(t, os.Chtimes(filepath.Join(a.location.Directory(), coverageKey), stored, stored))
+		r, err := a.Record(ctx)
+		if must(t, err); r.Latest().Sub(want).Abs() > 2*storedGrain {
+			t.Errorf("it is whole up to %v, want %v", r.Latest(), want)
 		}
 	}
 }

@@ -110,6 +110,16 @@ func (s *Spool) DropUnfinishedPacks(ctx context.Context, node string) error {
 	return s.archive.store.DropUnfinished(ctx, "packs/"+node+"/")
 }
 
+// ErasedNames returns those of some names of which any database is marked.
+func (a Catalog) ErasedNames(ctx context.Context, names []string) ([]string, error) {
+	marks, err := a.marks(ctx, erased)
+	marked := map[digest]bool{}
+	for _, e := range marks {
+		marked[e.name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !marked[a.nameDigest(name)] }), err
+}
+
 // LeaveOutErased drops the names whose database is marked as erased in a later archive of the same cluster.
 func (c *Census) LeaveOutErased(ctx context.Context, later Catalog) error {
 	marks, err := later.marks(ctx, erased)

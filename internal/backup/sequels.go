@@ -75,7 +75,12 @@ const postscripts = "postscripts/"
 
 // PutPostscript adds the migrations to an archive that its cluster has ceased to save to. It needs format.Fifth.
 func (a Catalog) PutPostscript(ctx context.Context, migrations json.RawMessage) error {
-	return a.putJSON(ctx, postscripts+random(4), migrations)
+	return a.putTwice(ctx, postscripts, migrations)
+}
+
+// putTwice is for an object whose loss nothing would show.
+func (a Catalog) putTwice(ctx context.Context, prefix string, value any) error {
+	return cmp.Or(a.putJSON(ctx, prefix+random(4), value), a.putJSON(ctx, prefix+random(4), value))
 }
 
 // Postscripts returns them all. With ErrDamaged come those that could be read.
@@ -95,7 +100,7 @@ const contested = "contested/"
 
 // MarkContested records that a cluster which has been the archive's writer has found another's writes in it.
 func (a Catalog) MarkContested(ctx context.Context) error {
-	return a.putJSON(ctx, contested+random(4), "")
+	return a.putTwice(ctx, contested, "")
 }
 
 // Contested reports whether that has been recorded.
@@ -125,7 +130,7 @@ func Outdate(ctx context.Context, at store.Location, secret *auth.Secret, inConf
 }
 
 func (a Catalog) outdate(ctx context.Context, inConflict bool) error {
-	key := outdated + random(4)
+	prefix := outdated
 	if inConflict {
 		view, err := a.listAllPacks(ctx)
 		if err != nil {
@@ -135,9 +140,9 @@ func (a Catalog) outdate(ctx context.Context, inConflict bool) error {
 		if err != nil {
 			return err
 		}
-		key = outdated + fmt.Sprintf(byParted, max(beat.LastAlive(view), time.Now().UnixMicro())) + random(4)
+		prefix += fmt.Sprintf(byParted, max(beat.LastAlive(view), time.Now().UnixMicro()))
 	}
-	return a.putJSON(ctx, key, "")
+	return a.putTwice(ctx, prefix, "")
 }
 
 // listAllPacks returns a view that has no footers.

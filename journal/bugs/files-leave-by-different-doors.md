@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Seven places each had their own list of edits.
 
-**Fix.** Package `door` has the one table. A fork of the past is an export. The bookmarks of migrations stay behind too: in an imported file, one could name a state of another customer's earlier database of the name. A restore merges the keys of another life, carries the counters, and edits its file in a transaction that spills to disk. An import refuses a record of type text, whose result could hide behind a NUL. Plain rowids still return, since SQLite keeps no counter for them.
+**Fix.** Package `door` has the one table. A fork of the past is an export. The bookmarks of migrations stay behind too: in an imported file, one could name a state of another customer's earlier database of the name. A restore merges the keys of another life, carries the counters, and edits its file in a transaction that spills to disk. An import refuses a record of type text, whose result could hide behind a NUL. A counter is not carried if it has leapt by over 2^40: at first a restore to before a stray id of 2^63-1 left the table unable to take rows. Plain rowids still return, since SQLite keeps no counter for them.
 
 **Test.** `door_test.go` in `test/backup`, and `keys.TestAFileOfAnotherLifeKeepsItsOwnKeysToo`.
 

@@ -24,7 +24,8 @@ The figures are computed, and only the chosen option was built. `internal/backup
 
 **Wrong guesses.**
 
-- That the last pack's stamp could be compared with the coverage's time. With one clock ten minutes fast and another slow, `TestWholeLivesUnderWrongClocks` called a sound archive short. The two are now compared by the store's times, which also cap what a fast clock claims.
+- That the last pack's stamp could be compared with the coverage's time. With one clock ten minutes fast and another slow, `TestWholeLivesUnderWrongClocks` called a sound archive short. The two are now compared by the store's times.
+- That the store's clock could always cap what a fast node claims. A tester's store was two minutes slow, and a sound archive was called short. The coverage is now dated by the median of the nodes' clocks, and the store's counts only if that lies in the future, or after the loss.
 - That writing the coverage was harmless. It began an archive anew that had just been deleted, so that `--from` found two. The key is now read first.
 - That any later archive of the same cluster makes a recovery short. One that was begun in conflict may be a clone's.
 

@@ -51,6 +51,10 @@ func TestARestoreGivesNoAutoincrementIDOutAgain(t *testing.T) {
 			t.Errorf("the next id is %v, want %d", got, want)
 		}
 	}
+	before := s.bookmark("acme")
+	s.exec("acme", "INSERT INTO a VALUES (9223372036854775807)")
+	s.want(0, "Restored", "db restore acme --at", before)
+	s.exec("acme", "INSERT INTO a DEFAULT VALUES")
 }
 
 func TestAnImportOfAnExportWithAFeedCanBeRepeated(t *testing.T) {

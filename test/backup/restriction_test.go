@@ -51,6 +51,11 @@ func TestARecoveryRunsNoMigrationThatWasWithdrawnWhileBackupWasOff(t *testing.T)
 			s.want(0, "", "db revoke acme")
 		}
 		s.want(0, "", "migrate --withdraw 002_empty")
+		for _, kind := range []string{"/postscripts/", "/outdated/"} { // any one object may be lost
+			if paths := storetest.Files(t, s.bucket.Dir, kind); len(paths) > 0 {
+				s.must(os.Remove(paths[0]))
+			}
+		}
 		if s = s.destroy(); marked {
 			s.want(3, "no migration is installed", "backup recover --lost-at unknown --from", s.bucket.URL)
 			s.create("new") // which would fail if it had got the table
@@ -108,5 +113,22 @@ func TestASalvageKeepsSuspensionsAndWithdrawals(t *testing.T) {
 	s.want(0, "", "db import", chosen)
 	s.wantSuspended("acme")
 	s.wantAccess("shop", s.token("shop"), true)
+	s.want(1, "withdrawn", "migrate", emptyingFolder(t, 2))
+}
+
+func TestARecoveryHeedsWhatAnEarlierRecoverysClusterHasForbidden(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.must(s.node().Create("acme", nil))
+	s.want(0, "", "migrate", emptyingFolder(t, 2))
+	s.start()
+	first := s.awaitSaved().Archive
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", first)
+	s.start()
+	s.want(0, "", "migrate --withdraw 002_empty")
+	s.want(0, "", "db erase acme --yes")
+	s = s.destroy()
+	s.want(3, "acme has since been erased", "backup recover --lost-at unknown --from", first)
 	s.want(1, "withdrawn", "migrate", emptyingFolder(t, 2))
 }

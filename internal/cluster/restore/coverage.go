@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
@@ -71,4 +72,23 @@ func coverageOf(t *topology.Topology, asked time.Time, reports map[string]report
 		late(backup.Database{Name: e.Name, Group: e.Group}, 0)
 	}
 	return c
+}
+
+// byMostClocks returns the time at which some reports were asked for. If this node's clock is far from the median of
+// theirs, it is taken to be wrong.
+func byMostClocks(asked time.Time, reports map[string]report) time.Time {
+	var clocks []int64
+	for _, r := range reports {
+		if r.Clock != 0 {
+			clocks = append(clocks, r.Clock)
+		}
+	}
+	if slices.Sort(clocks); len(clocks) == 0 {
+		return asked
+	}
+	// A node was asked up to reportPatience later.
+	if median := time.UnixMicro(clocks[(len(clocks)-1)/2]); median.Sub(asked).Abs() > reportPatience {
+		return median.Add(-reportPatience)
+	}
+	return asked
 }

@@ -80,6 +80,9 @@ func (r *recovery) checkEnding(ctx context.Context, lists, latest []*backup.List
 	if err != nil {
 		return err
 	}
+	if !r.lostAt.IsZero() {
+		r.record.EndsBy(r.lostAt.Add(silenceAllowed))
+	}
 	last := max(r.record.Beat.LastAlive(view), r.record.Latest().UnixMicro())
 	for _, l := range latest {
 		last = max(last, l.Time)

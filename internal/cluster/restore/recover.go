@@ -329,8 +329,8 @@ func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
 		r.census, err = r.from.Census(ctx, lists, r.at.Time, view)
 	}
 	for _, s := range r.sequels {
-		if err == nil && s.own && !s.parted {
-			err = r.census.LeaveOutErased(ctx, s.Catalog)
+		if err == nil {
+			err = r.heedErasures(ctx, s)
 		}
 	}
 	if err != nil {

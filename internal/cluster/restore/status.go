@@ -74,6 +74,8 @@ type report struct {
 	Requests saver.Requests
 	// Led sums up the tenants that the node leads, and Listed those that its shards list.
 	Led, Listed health.Checksum
+	// Clock is the node's time as it was asked, in Unix microseconds. It needs format.Fifth.
+	Clock int64 `json:",omitempty"`
 }
 
 // A shardSum is the checksum of a shard's databases, as long as the shard has a revision.
@@ -90,6 +92,9 @@ func (b *Backup) report(ctx context.Context, q inquiry) (r report, _ error) {
 	v, s := b.View(), b.saving.Load()
 	if s == nil {
 		return r, fmt.Errorf("%w: it has not begun to save", outcome.ErrNotApplied)
+	}
+	if v.Allows(format.Fifth) {
+		r.Clock = time.Now().UnixMicro()
 	}
 	s.Join(q.Requests)
 	look := s.Report
@@ -180,6 +185,7 @@ func (b *Backup) status(ctx context.Context, q inquiry) Status {
 
 	var unaccounted []directory.Entry
 	asked, reports := time.Now(), b.reports(ctx, t, q)
+	asked = byMostClocks(asked, reports)
 	if !accounts(t, reports) {
 		if reports, unaccounted = b.accountForEach(ctx, t, q); len(unaccounted) > 0 {
 			s.Behind += len(unaccounted)

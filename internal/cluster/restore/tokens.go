@@ -79,12 +79,9 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 	return missed, nil
 }
 
-// findLaterMigrations gathers all that the cluster has saved of them since, beginning with the archive's last list.
+// findLaterMigrations gathers all that the cluster and its successors have saved of them since, beginning with the archive's last list.
 func (r *recovery) findLaterMigrations(ctx context.Context, latest []*backup.List) (damage error) {
-	for _, s := range append([]sequel{{Catalog: r.from.Catalog, lists: latest, own: true}}, r.sequels...) {
-		if !s.own {
-			continue
-		}
+	for _, s := range append([]sequel{{Catalog: r.from.Catalog, lists: latest}}, r.sequels...) {
 		postscripts, err := s.Postscripts(ctx)
 		if unlessDamaged(err) != nil {
 			return err
@@ -208,4 +205,16 @@ func followLives(l *backup.Life, lives []*backup.Life) (_ *backup.Life, ended bo
 func (s sequel) lacks(name string) bool {
 	i := slices.IndexFunc(s.lists, func(l *backup.List) bool { return l.Covers(backup.Listed{Hash: topology.Hash(name)}) })
 	return i >= 0 && !slices.ContainsFunc(s.lists[i].Databases, func(db backup.Listed) bool { return db.Name == name })
+}
+
+// heedErasures leaves out what the cluster has erased since. Another's erasures are only named, since it may be a trial.
+func (r *recovery) heedErasures(ctx context.Context, s sequel) error {
+	if s.own && !s.parted {
+		return r.census.LeaveOutErased(ctx, s.Catalog)
+	}
+	names, err := s.ErasedNames(ctx, r.census.Names)
+	for _, name := range names {
+		r.note("%s has since been erased by the cluster that saves to %s; erase it here too if that was meant", name, s.Location())
+	}
+	return err
 }

@@ -29,12 +29,13 @@ func (r Replacement) Apply(now, file *sqlite.Conn) error {
 		file.Query("COMMIT", nil, nil))
 }
 
-// carrySequences keeps AUTOINCREMENT from giving an id out again, in the tables that the file has.
+// carrySequences keeps AUTOINCREMENT from giving an id out again, in the tables that the file has. A counter that has
+// leapt further than any could count was set by a stray id, which may be the very mistake.
 func carrySequences(now, file *sqlite.Conn) error {
 	const (
-		raise = `UPDATE sqlite_sequence SET seq = ?2 WHERE name = ?1 AND seq < ?2`
+		raise = `UPDATE sqlite_sequence SET seq = ?2 WHERE name = ?1 AND seq < ?2 AND ?2 - seq < 1 << 40`
 		begin = `INSERT INTO sqlite_sequence SELECT name, ?2 FROM sqlite_schema WHERE type = 'table' AND name = ?1
-			AND sql LIKE '%AUTOINCREMENT%' AND NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = ?1)`
+			AND ?2 < 1 << 40 AND sql LIKE '%AUTOINCREMENT%' AND NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = ?1)`
 	)
 	var failed error
 	err := now.Query("SELECT name, seq FROM sqlite_sequence WHERE typeof(seq) = 'integer'", nil, func(row *sqlite.Stmt) {
