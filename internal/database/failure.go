@@ -219,7 +219,11 @@ func (c *Call) Finishes() bool {
 	}
 	start := c.Body[:min(len(c.Body), maxLoneCommit)]
 	baton := hrana.FindBaton(bytes.NewReader(start), len(start))
-	return len(baton) == 0 || stream.Peek(baton).Step.Txn != 0 // one that comes late in a large call is given the benefit of the doubt
+	if len(baton) == 0 {
+		return len(start) < len(c.Body) // it may come late in a large call
+	}
+	s := stream.Peek(baton)
+	return s.Step.Txn != 0 && !s.NeedsSnapshot // which holds nothing yet
 }
 
 // Undoing returns a call that rolls back the transaction which a call has begun and left open, if its response shows one.

@@ -46,8 +46,8 @@ func (r *residence) noteOpened(footprint int64) { r.typical += (footprint - r.ty
 // overflows reports whether a database must be closed although it may have calls waiting. One within its even share of
 // the limit never is, so all together keep at most two and a quarter times that.
 func (r *residence) overflows(t *tenant, footprint int64, tenants int) bool {
-	isLarge := footprint*int64(tenants) > r.limit
-	return isLarge && tenants > 1 && (r.used-t.footprint+footprint > r.limit*5/4 || r.node.Exhausted())
+	isLarge, used := tenants > 1 && footprint*int64(tenants) > r.limit, r.used-t.footprint+footprint
+	return isLarge && used > r.limit && (used > r.limit*5/4 || r.node.Exhausted())
 }
 
 // book sets a tenant's footprint. Zero has it closed by its next turn, unless it is in use again by then.

@@ -99,7 +99,7 @@ func TestCallsThatWaitLeaveConnectionsToTheTransactionsThatTheyWaitFor(t *testin
 		if want := []int{32, 16, 8, 4, 2, 1, 1, 0}; !slices.Equal(shares, want) {
 			t.Errorf("the databases in turn got %v connections, want %v", shares, want)
 		}
-		if taken("db2", stepOf(0)) {
+		if taken("db2", stepOf(0)) || taken("db2", database.Call{Body: []byte(`{"baton":"","requests":[]}`)}) {
 			t.Error("a stream outside a transaction got a connection")
 		}
 		for name, c := range map[string]database.Call{

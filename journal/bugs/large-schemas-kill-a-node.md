@@ -12,7 +12,7 @@ about 50 committed, open databases took 1.1 GB against their limit of 256 MiB, a
 1. Only a database without a call was ever closed, and under overload nearly all have one. The limit on those counted each as 72 KiB.
 2. Another opening began every 5 or 10 ms, however many were under way. Each took 20 ms, and was detached after 8, so they piled up, and each held its schema.
 
-**Fix.** A turn ends by closing its connection if open databases are a quarter over their limit, or the node's account is exhausted, and this one has more than an even share.
+**Fix.** A turn ends by closing its connection if open databases are a quarter over their limit, or over it while the node's account is exhausted, and this one has more than an even share.
 That also covers a schema that grows while its database is open, as in a migration. Its next turn waits in the line of openings. From there only as many go at once as
 a quarter of the limit holds, by the size of the last ones.
 

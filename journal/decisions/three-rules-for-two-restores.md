@@ -15,7 +15,7 @@ B is the disk that promises, and A and D are its keepers.
 The first two were sketches of a dozen lines, and some of their failures may be the sketch's. But each fails the test that has the ordinary twin of the loss, as the proof says that it must.
 
 **The third came close.** We had expected two such keepers to wait for each other for ever. They need not: a position that has moved only to keep another's needs no more than to be stored, and the header can tell that apart from being kept.
-With that, a cell whose lists agree sends and writes nothing more, and the ordinary twin passes. It took about 200 lines and a new field, and is in the commit "identity: try having a keeper with another list make a promise of what it keeps". The next removes it.
+With that, a cell whose lists agree sends and writes nothing more, and the ordinary twin passes. It took about 200 lines and a new field, and is commit 8e6fe87b. 9136a1b6 removes it.
 
 What fails is the rule itself. A keeper that cannot reach two of its own keepers can keep for nobody. In the first of those tests, which we traced, D still listed disks that had been replaced. A and B were a sound majority, needed D to change their lists, and never took a write again.
 In the last, three of five had stopped in turn, so that their lists differed, and took no write after an operator had confirmed them. The second was not traced. While stuck, two keepers also kept each other writing at the speed of their disks.

@@ -145,8 +145,8 @@ func (sv *Survey) answerInquiry(_ context.Context, q inquiry) (*Report, error) {
 }
 
 func (sv *Survey) report(detail *account.Question) *Report {
-	if v := sv.members.View(); v != nil { // first, so that a node which reports that it is drained stays so
-		sv.Host.SetDraining(v.Self.State != topology.Active)
+	if v := sv.members.View(); v != nil && !v.Removed() { // first, so that a node which reports that it is drained stays so
+		sv.Host.SetDraining(v.Self.State == topology.Draining)
 	}
 	r := &Report{
 		Node: sv.Self.Name, Incarnation: sv.Host.Incarnation(), Stopping: sv.members.Stopping(),
