@@ -14,4 +14,8 @@ The rules that keep the last usable files are as before. One that lacks nothing 
 
 **Test.** `sim.TestDatabaseIsReadThoughItsFollowerCanNeitherCheckpointNorCatchUp`.
 
-**Cost.** The file that such a follower keeps for salvage is older by those entries.
+**Cost.** Its database waits those 15 s: reads came after 17 s in the first scene. The file that such a follower keeps for salvage is older by those entries.
+
+**Not followed up.** The same tester saw, without a script that repeats it, a full node use up its own reserve. One follower had skipped a database that then took half a reserve of updates while the third node was down.
+By reading, `spillNext` rewrites all held entries without asking for room, and `acceptGrowth` goes on logging other databases below half the reserve.
+Also, a follower that had skipped refused writes in place beyond its credit, perhaps because `receiveRoomRequest` charges growth to a damaged file.

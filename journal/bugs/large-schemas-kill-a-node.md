@@ -25,6 +25,8 @@ at Go's next collection, which was 30 s away. It is now measured again after eac
 | A fixed number of openings at once | Small enough for 4 MiB each, it would slow a failover on a slow disk, where hundreds of small ones wait for reads |
 | Charge the schema to the node's loans | A posting would then be refused for a neighbour's report |
 
+With the same load the node now peaks at 1,157 MiB in 90 s, and commits 110 to 410 inserts a second. That is one run.
+
 **Tests.** `database.TestDatabasesWhoseCallsAreUnansweredStayWithinTheirMemory` and `scheduler.TestNoMoreDatabasesAreOpenedAtOnceThanFit`.
 
 **Cost.** A few comparisons for each turn. A node whose busy databases do not fit opens the surplus ones for each turn, and is as slow as that.
