@@ -192,24 +192,24 @@ func (m *Migrator) isUnstated(ctx context.Context, db directory.Entry, ledger ma
 
 // checkUnclaimed refuses nothing if the database has got a ledger meanwhile, and returns that. The tables that it has
 // found may then be the work of another visit.
-func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry, h history) (ledger map[string]string, startsDoubt bool, err error) {
-	startsDoubt, err = h.checkUnclaimed(db.Schema.PastUnknown(), m.cluster.Allows(format.Fifth), func(sql string) ([]string, error) {
+func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry, h history) (ledger map[string]string, d doubt, err error) {
+	d, err = h.checkUnclaimed(db.Schema.PastUnknown(), m.cluster.Allows(format.Fifth), func(sql string) ([]string, error) {
 		return m.firstColumn(ctx, db, sql)
 	})
-	if _, refused := err.(refusal); refused || startsDoubt {
+	if _, refused := err.(refusal); refused || d != noDoubt {
 		if ledger, err := m.ledger(ctx, db); ledger != nil || err != nil {
-			return ledger, false, err
+			return ledger, noDoubt, err
 		}
 	}
-	return nil, startsDoubt, err
+	return nil, d, err
 }
 
 // checkUnclaimed refuses h for a database without a ledger, if another tool has or may have migrated it. It also
-// reports whether its application may have.
-func (h history) checkUnclaimed(imported, comparesRows bool, firstColumn func(sql string) ([]string, error)) (startsDoubt bool, _ error) {
+// returns what its application may have run.
+func (h history) checkUnclaimed(imported, comparesRows bool, firstColumn func(sql string) ([]string, error)) (doubt, error) {
 	tables, err := firstColumn(listTables)
 	if err != nil || len(tables) == 0 {
-		return false, err
+		return noDoubt, err
 	}
 	for _, table := range tables {
 		name := strings.ToLower(table)
@@ -217,20 +217,20 @@ func (h history) checkUnclaimed(imported, comparesRows bool, firstColumn func(sq
 			continue
 		}
 		if rows, err := firstColumn("SELECT '' FROM " + name + " LIMIT 1"); err != nil {
-			return false, err
+			return noDoubt, err
 		} else if len(rows) > 0 {
-			return false, refusal(fmt.Sprintf("%s has migrated it (see its table %s)%s", leftAlone, name, adoptionAdvice))
+			return noDoubt, refusal(fmt.Sprintf("%s has migrated it (see its table %s)%s", leftAlone, name, adoptionAdvice))
 		}
 	}
 	marks, err := firstColumn(findDoubt)
 	if err != nil {
-		return false, err
+		return noDoubt, err
 	} else if imported || len(marks) > 0 {
-		return false, refusal(leftAlone + " may have migrated it before its import" + adoptionAdvice)
-	} else if !h.mayBeHistoryOf(tables) {
-		return false, nil
+		return noDoubt, refusal(leftAlone + " may have migrated it before its import" + adoptionAdvice)
+	} else if d := h.doubtAbout(tables); d != noDoubt {
+		return d, h.checkOwnTables(d, comparesRows)
 	}
-	return true, h.checkOwnTables(comparesRows)
+	return noDoubt, nil
 }
 
 // supposedLedger returns the ledger that a database has once it is adopted, if it is.

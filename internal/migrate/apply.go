@@ -198,14 +198,14 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 			if c, err = m.permit(ctx, db.Name, next, m.shared.recentOrNext); err == nil {
 				err = c.checkDue(next.script, ledger)
 			}
-			startsDoubt := false
+			d := noDoubt
 			if err == nil && ledger == nil && i == 0 {
-				if ledger, startsDoubt, err = m.checkUnclaimed(ctx, db, c.history); ledger != nil {
+				if ledger, d, err = m.checkUnclaimed(ctx, db, c.history); ledger != nil {
 					return m.visit(ctx, db, h)
 				}
 			}
 			if err == nil {
-				next.script = c.guarded(next.script, startsDoubt)
+				next.script = c.guarded(next.script, d)
 			}
 		}
 		if err == nil {
@@ -295,12 +295,13 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 	}
 	whole := c.with(r.Migrations)
 	ledger, err := m.ledger(ctx, db)
-	startsDoubt := false
+	d := noDoubt
 	if err == nil && ledger == nil && r.Applied == nil {
-		ledger, startsDoubt, err = m.checkUnclaimed(ctx, db, whole.history)
+		ledger, d, err = m.checkUnclaimed(ctx, db, whole.history)
 	} else if err == nil && r.Applied != nil {
 		ledger, err = m.supposedLedger(ctx, db, ledger, r.Applied)
 	}
+	mustTry := !r.CheckOnly || d != noDoubt
 	var pending []script
 	for _, migration := range r.Migrations {
 		if had := ledger[migration.Name]; had == "" {
@@ -309,7 +310,7 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 				return outcome, err
 			}
 			if r.Applied == nil { // or else the past is stated
-				s = whole.guarded(s, startsDoubt && len(pending) == 0)
+				s, d = whole.guarded(s, d), noDoubt
 			}
 			pending, outcome.Pending = append(pending, s), append(outcome.Pending, s.name)
 		} else if !slices.Contains(migration.spellings(), had) {
@@ -319,7 +320,7 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 	for i := 0; err == nil && i < len(pending); i++ {
 		err = whole.checkDue(pending[i], ledger)
 	}
-	if err == nil && len(pending) > 0 && (!r.CheckOnly || startsDoubt) {
+	if err == nil && len(pending) > 0 && mustTry {
 		steps, covered := transaction(pending...)
 		outcome.Untried = outcome.Pending[covered:]
 		_, err = m.exec(ctx, db, append(steps, hrana.SQL(checkDeferred), hrana.SQL("ROLLBACK"))...)

@@ -165,9 +165,9 @@ func applyNext(file *sqlite.Conn, c *catalog, h history, bookmark string) (has i
 		return column, err
 	}
 	ledger, err := ledgerOf(file)
-	startsDoubt := false
+	d := noDoubt
 	if err == nil && ledger == nil {
-		startsDoubt, err = c.checkUnclaimed(false, true, firstColumn)
+		d, err = c.checkUnclaimed(false, true, firstColumn)
 	}
 	i := slices.IndexFunc(h, func(r record) bool { return !r.is(ledger[r.name]) })
 	if err != nil || i < 0 || ledger[h[i].name] != "" || h[i].invalid != nil {
@@ -175,7 +175,7 @@ func applyNext(file *sqlite.Conn, c *catalog, h history, bookmark string) (has i
 	} else if err := c.checkDue(h[i].script, ledger); err != nil {
 		return 0, err
 	}
-	steps, _ := transaction(c.guarded(h[i].script, startsDoubt))
+	steps, _ := transaction(c.guarded(h[i].script, d))
 	if h[i].vacuums {
 		steps = slices.Insert(steps, 0, hrana.SQL("VACUUM"))
 	}

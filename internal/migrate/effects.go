@@ -28,8 +28,9 @@ type effect struct {
 	column string // of that table, if the action is on a column
 	was    string // the name before a rename; object or column has the new one
 	// columns are those that an UPDATE sets, or that a CREATE TABLE names. One that takes all of another's has "*".
-	columns  []string
-	everyRow bool // an UPDATE has no WHERE
+	columns     []string
+	conditional bool // it has IF EXISTS or IF NOT EXISTS
+	everyRow    bool // an UPDATE has no WHERE
 }
 
 func (e effect) changesRows() bool { return e.action >= inserts && e.action <= replaces }
@@ -95,11 +96,12 @@ func rowsOf(w *sqltext.Words, a action, preposition string) effect {
 // definition reads from the kind of an object to its name.
 func definition(w *sqltext.Words, a action) effect {
 	isTable := sqltext.SameName(w.Name(), "TABLE")
-	if w.Take("IF") {
+	conditional := w.Take("IF")
+	if conditional {
 		w.Take("NOT")
 		w.Take("EXISTS")
 	}
-	return effect{action: a, object: sqltext.Upper(w.Table()), table: isTable}
+	return effect{action: a, object: sqltext.Upper(w.Table()), table: isTable, conditional: conditional}
 }
 
 func creation(w sqltext.Words) effect {

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,24 +12,36 @@ import (
 )
 
 // An application that made a database's tables may have run the files too, and left no record. If they look it, then until the
-// operator states that past, a file must leave the rows as it has found them. A column that the database did not come with ends this too:
-// the application cannot have got that far. See journal/decisions/migrations-by-effect.md.
+// operator states that past, a file must leave the rows as it has found them. A file that has added something, by a statement that
+// would have failed a second time, ends this too: the application cannot have got that far. See journal/decisions/migrations-by-effect.md.
 
 const (
 	// listColumns has TABLE.COLUMN for each that listTables has.
-	listColumns = `SELECT upper(t.name) AS owner, upper(t.name || '.' || c.name) AS name
+	listColumns = `SELECT upper(t.name || '.' || c.name) AS name
 		FROM (` + listTables + ` AND rootpage > 0) AS t, pragma_table_info(t.name) AS c`
 	// noteColumns fills doubtTable with those that the database came with.
 	noteColumns = `INSERT INTO ` + doubtTable + ` SELECT name FROM (` + listColumns + `)`
 	isInDoubt   = `SELECT 1 FROM ` + doubtTable
 )
 
-// lacksProof returns a query with a row if a database is in doubt, and has no new column but those that may be fleeting.
-func lacksProof(fleeting []string) string {
-	list := strings.Join(fleeting, ",")
+// lacksProof returns a query with a row if a database is in doubt, and has none of some tables and columns, or came with them.
+func lacksProof(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = "'" + strings.ReplaceAll(name, "'", "''") + "'"
+	}
 	return isInDoubt + ` WHERE NOT EXISTS (SELECT 1 FROM (` + listColumns + `)
-		WHERE name NOT IN ` + doubtTable + ` AND name NOT IN (` + list + `) AND owner NOT IN (` + list + `))`
+		WHERE name IN (` + strings.Join(quoted, ",") + `) AND name NOT IN ` + doubtTable + `)`
 }
+
+// A doubt says which of the files the application of a database without a ledger may have run.
+type doubt int
+
+const (
+	noDoubt      doubt = iota // they only build on its tables
+	firstInDoubt              // that is written to run again and again, as one is that nothing keeps a record of
+	allInDoubt                // they make one of its tables
+)
 
 // byItsApplication follows leftAlone in the refusal of such a database.
 const byItsApplication = " or its application may have migrated it"
@@ -58,9 +71,7 @@ func (s script) mayChangeRows() bool {
 	return slices.ContainsFunc(s.effects(), func(e effect) bool { return e.changesRows() || e.takesAway() })
 }
 
-// mayBeHistoryOf reports whether h makes one of a database's tables, or begins with a file that is written to run
-// again and again, as one is that nothing keeps a record of. Other files only build on the tables.
-func (h history) mayBeHistoryOf(tables []string) bool {
+func (h history) doubtAbout(tables []string) doubt {
 	makesOne := func(e effect) bool {
 		isOne := func(table string) bool { return sqltext.SameName(table, e.object) }
 		return e.table && e.column == "" && (e.action == makes || e.action == renames) && slices.ContainsFunc(tables, isOne)
@@ -68,14 +79,21 @@ func (h history) mayBeHistoryOf(tables []string) bool {
 	isRepeatable := func(sql string) bool {
 		return slices.ContainsFunc([]string{"EXISTS", "IGNORE", "CONFLICT", "REPLACE"}, func(k string) bool { return sqltext.HasKeyword(sql, k) })
 	}
-	return len(h) > 0 && slices.ContainsFunc(h[0].statements(), isRepeatable) ||
-		slices.ContainsFunc(h, func(r record) bool { return slices.ContainsFunc(r.effects(), makesOne) })
+	switch {
+	case slices.ContainsFunc(h, func(r record) bool { return slices.ContainsFunc(r.effects(), makesOne) }):
+		return allInDoubt
+	case len(h) > 0 && slices.ContainsFunc(h[0].statements(), isRepeatable):
+		return firstInDoubt
+	}
+	return noDoubt
 }
 
 // checkOwnTables refuses h for a database whose history it may be, where a run of its files could not tell.
 // comparesRows says that every node can.
-func (h history) checkOwnTables(comparesRows bool) error {
-	if h[0].follows != "" && h[0].follows != NoMigration {
+func (h history) checkOwnTables(d doubt, comparesRows bool) error {
+	if d == firstInDoubt {
+		h = h[:1]
+	} else if h[0].follows != "" && h[0].follows != NoMigration {
 		return refusal(fmt.Sprintf("%s%s: it has tables, but no record of %s, up to which %s replaces migrations. "+
 			"Make the changes that it lacks by hand, and then use 'flotilla migrate --applied-through none'",
 			leftAlone, byItsApplication, h[0].follows, h[0].name))
@@ -88,19 +106,18 @@ func (h history) checkOwnTables(comparesRows bool) error {
 	return nil
 }
 
-// guarded returns a script of h that fails if it changes the rows of a database whose past is in doubt. With startsDoubt,
-// it is the first of such a database.
-func (h history) guarded(s script, startsDoubt bool) script {
-	if startsDoubt {
+// guarded returns a script of h that fails if it changes the rows of a database whose past is in doubt. The doubt
+// is given only with the first script that a database gets, and kept in that for the others.
+func (h history) guarded(s script, d doubt) script {
+	if d == allInDoubt {
 		s.first = []hrana.Statement{hrana.SQL(markDoubt), hrana.SQL(noteColumns)}
 	}
 	if !s.mayChangeRows() {
 		return s
 	}
-	// An application's schema may grow from release to release, so what the first file adds proves nothing about that file.
-	keep := sqlite.RowCheck{Before: isInDoubt, After: isInDoubt, File: s.name}
-	if !startsDoubt {
-		keep.After = lacksProof(h[h.index(s.name)+1:].takenAway())
+	keep := sqlite.RowCheck{Before: "SELECT 1", After: "SELECT 1", File: s.name}
+	if d == noDoubt {
+		keep.Before, keep.After = isInDoubt, lacksProof(h.proofsUpTo(h.index(s.name)))
 		if !slices.ContainsFunc(s.effects(), effect.takesAway) {
 			keep.Before = keep.After
 		}
@@ -109,23 +126,30 @@ func (h history) guarded(s script, startsDoubt bool) script {
 	return s
 }
 
-// takenAway returns the tables and columns that a database may lack because it has had h, as strings in SQL.
-func (h history) takenAway() (names []string) {
-	for _, r := range h {
+// proofsUpTo returns, as TABLE.COLUMN, what the files up to an index add by a statement that would fail a second time,
+// unless a later file takes that away again.
+func (h history) proofsUpTo(last int) (names []string) {
+	for i, r := range h {
 		for _, e := range r.effects() {
-			name := e.object + "." + e.column
 			switch {
-			case !e.takesAway():
-				continue
-			case e.dropsObject():
-				name = e.object
-			case e.action == renames && e.column == "":
-				name = e.was
-			case e.action == renames:
-				name = e.object + "." + e.was
+			case i <= last && e.action == makes && e.table && !e.conditional:
+				for _, column := range append(e.columns, e.column) {
+					names = append(names, e.object+"."+column)
+				}
+			case i > last && e.takesAway():
+				names = slices.DeleteFunc(names, e.takesAwayName)
 			}
-			names = append(names, "'"+strings.ReplaceAll(sqltext.Upper(name), "'", "''")+"'")
 		}
 	}
 	return names
+}
+
+func (e effect) takesAwayName(name string) bool {
+	switch {
+	case e.dropsObject():
+		return strings.HasPrefix(name, e.object+".")
+	case e.column == "":
+		return strings.HasPrefix(name, e.was+".")
+	}
+	return name == e.object+"."+cmp.Or(e.was, e.column)
 }

@@ -29,6 +29,8 @@ func TestWithoutAStatedPastNoFileChangesRowsUntilOneProvesToBeNew(t *testing.T) 
 		"a second run would fail first":              {files: []string{found, "ALTER TABLE t ADD m", cents}},
 		"a later file proves itself":                 {files: []string{found, "ALTER TABLE t ADD m; " + cents + "; ALTER TABLE t DROP n"}},
 		"the proof is taken away again":              {files: []string{found, "ALTER TABLE t ADD m", cents + "; ALTER TABLE t DROP m"}, leftAlone: true},
+		"the first has only grown since":             {files: []string{found + "; CREATE TABLE IF NOT EXISTS u (n)", cents}, leftAlone: true},
+		"a later file adds a table for good":         {files: []string{found, "CREATE TABLE u (n)", cents}},
 		"the files build on its tables":              {files: []string{"CREATE TABLE IF NOT EXISTS log (n)", cents}},
 		"a change follows the first's rebuild":       {files: []string{found + "; " + rebuild, cents}, leftAlone: true},
 
@@ -116,6 +118,15 @@ func TestAFileThatComesLaterIsNotRunAfterItsApplicationHas(t *testing.T) {
 	f.workUntilVisited()
 	if n := f.query("acme", "SELECT CAST(n AS TEXT) FROM t"); n != "701" {
 		t.Errorf("once its past is stated, 700 becomes %s: %s", n, f.refusal("acme"))
+	}
+}
+
+func TestWhatAnApplicationAddsIsNoProof(t *testing.T) {
+	_, f := centsAfter(t, true)
+	f.script("acme", "CREATE TABLE own (n); ALTER TABLE t ADD m")
+	must(0, f.submit("1", "UPDATE t SET n = n * 100"))
+	if f.workUntilVisited(); f.query("acme", "SELECT CAST(n AS TEXT) FROM t") != "700" {
+		t.Error("the file has run")
 	}
 }
 

@@ -34,10 +34,11 @@ This replaces the rule in [unknown-past.md](unknown-past.md#tables-that-an-appli
 | **Hash the rows of the old tables' old columns before and after** | Chosen. It sees through triggers and rebuilds, and lets a file fill what it has added |
 
 We first asked this of every database with tables and no record. That refused over twenty of our own process tests, in which a first file only builds on an application's tables, and every restore to a state before the first migration.
-So it is asked only if the files make one of the database's tables, or the first is written to be repeated. Those words make the rule stricter than it was, and spare nothing.
+So it is asked only if the files make one of the database's tables, and of the first file alone if that is written to be repeated. Those words make the rule stricter than it was, and spare nothing.
 
 The database keeps the names of the columns that it came with, in the table that already marked an unknown past. So files that come singly are judged like a folder, and no format changes.
-A column beyond those proves that the application did not get that far, and ends the comparisons. Our first thought was to end the doubt for good at that moment. But the next file may drop the column again, so the proof is looked for each time, and a column that a later file takes away is none.
+A column beyond those proves that the application did not get that far, and ends the comparisons, if a file has added it by a statement that would fail a second time.
+At first any new column counted. The tester of the fixes then had a file run twice through one more `CREATE TABLE IF NOT EXISTS`, which 0.2 had refused, and through a table that the application made later. Our first thought was to end the doubt for good at that moment. But the next file may drop the column again, so the proof is looked for each time, and a column that a later file takes away is none.
 What the first file adds is no proof for that file: an application's `schema.sql` grows from release to release.
 
 A leader of 0.2 would ignore the request to compare. So until cluster version 5, such a database is left alone if any file has a statement that could change rows.
