@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -237,12 +238,14 @@ func (a *Audit) updateFile(behind bool) {
 	a.mu.Unlock()
 }
 
-// spareSuffix ends the name of an empty file that has spareRoom allocated. It becomes the file when that is first needed.
-const spareSuffix = ".spare"
+// spareOf names an empty file that has spareRoom allocated, and becomes the file when that is first needed. It has a
+// folder of its own, like all else that lasts among the temporary files.
+func spareOf(path string) string { return filepath.Join(path+"-spare", filepath.Base(path)) }
 
 // setRoomAside does what it can. If that is nothing, acts are refused once the disk is full.
 func setRoomAside(path string) {
-	if f, err := os.OpenFile(path+spareSuffix, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+	_ = os.Mkdir(filepath.Dir(spareOf(path)), 0o700)
+	if f, err := os.OpenFile(spareOf(path), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, spareRoom)
 		f.Close()
 	}
@@ -271,7 +274,7 @@ func (a *Audit) excuseDisk() (stop func()) {
 // appendFile adds all of some lines, or tries to add none. Its sync survives a power cut after their acts.
 func (a *Audit) appendFile(path string, lines []byte) error {
 	if _, err := os.Lstat(path); err != nil {
-		_ = os.Rename(path+spareSuffix, path)
+		_ = os.Rename(spareOf(path), path)
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
