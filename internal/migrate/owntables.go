@@ -77,7 +77,8 @@ func (h history) doubtAbout(tables []string) doubt {
 		return e.table && e.column == "" && (e.action == makes || e.action == renames) && slices.ContainsFunc(tables, isOne)
 	}
 	isRepeatable := func(sql string) bool {
-		return slices.ContainsFunc([]string{"EXISTS", "IGNORE", "CONFLICT", "REPLACE"}, func(k string) bool { return sqltext.HasKeyword(sql, k) })
+		// A DROP that finds its table has not run.
+		return effectOf(sql).action != removes && slices.ContainsFunc([]string{"EXISTS", "IGNORE", "CONFLICT", "REPLACE"}, func(k string) bool { return sqltext.HasKeyword(sql, k) })
 	}
 	switch {
 	case slices.ContainsFunc(h, func(r record) bool { return slices.ContainsFunc(r.effects(), makesOne) }):

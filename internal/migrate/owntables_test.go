@@ -29,6 +29,7 @@ func TestWithoutAStatedPastNoFileChangesRowsUntilOneProvesToBeNew(t *testing.T) 
 		"a second run would fail first":              {files: []string{found, "ALTER TABLE t ADD m", cents}},
 		"a later file proves itself":                 {files: []string{found, "ALTER TABLE t ADD m; " + cents + "; ALTER TABLE t DROP n"}},
 		"the proof is taken away again":              {files: []string{found, "ALTER TABLE t ADD m", cents + "; ALTER TABLE t DROP m"}, leftAlone: true},
+		"the first file drops what it finds":         {files: []string{"DROP TABLE IF EXISTS t"}},
 		"the first has only grown since":             {files: []string{found + "; CREATE TABLE IF NOT EXISTS u (n)", cents}, leftAlone: true},
 		"a later file adds a table for good":         {files: []string{found, "CREATE TABLE u (n)", cents}},
 		"the files build on its tables":              {files: []string{"CREATE TABLE IF NOT EXISTS log (n)", cents}},
