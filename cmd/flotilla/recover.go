@@ -173,10 +173,15 @@ has just passed. Without --at, it exits with 3 if the cluster is known to have g
 				whole, short = restore.JudgeLatest(ctx, a, found)
 				text += "\n" + wholeUpTo(whole)
 			}
-			if err := r.report(restore.Restored{Name: name, Mark: mark}, "%s", text); err != nil || short == nil {
+			switch err := r.report(restore.Restored{Name: name, Mark: mark}, "%s", text); {
+			case err != nil:
 				return err
+			case found.Record.Contested:
+				return exitError{exitPartial, restore.ErrContested}
+			case short != nil:
+				return exitError{exitPartial, fmt.Errorf("the file may lack later writes: %w", short)}
 			}
-			return exitError{exitPartial, fmt.Errorf("the file may lack later writes: %w", short)}
+			return nil
 		}),
 	}
 	cmd.Flags().StringVar(&from, "from", "", "`URL` of the backup")

@@ -26,7 +26,7 @@ type Beat struct {
 	Luck  int64 `json:"luck"`
 	// Time is when it was sent, in Unix microseconds.
 	Time int64 `json:"time"`
-	// Saved has the [Head.File] of some groups. Only release 0.2 wrote it.
+	// Saved has the [Head.File] of some groups. It is written only before format.Fifth.
 	Saved map[uint64]uint64 `json:"saved,omitempty"`
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -38,9 +39,11 @@ const maxLate = 4096
 // A Coverage says that every write, creation and deletion which was acknowledged before its Time is saved, but for the
 // spans that are Late.
 type Coverage struct {
-	Format int    `json:"format"`
-	Time   int64  `json:"time"`
-	Late   []Span `json:"late,omitempty"`
+	Format int   `json:"format"`
+	Time   int64 `json:"time"`
+	// Sent is when its upload began.
+	Sent int64  `json:"sent"`
+	Late []Span `json:"late,omitempty"`
 	// Heads are the nodes that have saved theirs.
 	Heads []string `json:"heads,omitempty"`
 }
@@ -68,20 +71,26 @@ func (a Catalog) lastCoverage(ctx context.Context) (c Coverage, _ error) {
 	}
 }
 
-// PutCoverage replaces the last. A span that is Late keeps the time that it had there, if that is later.
-func (a Catalog) PutCoverage(ctx context.Context, c Coverage) error {
-	if c.Format = format.Coverage; len(c.Late) > 0 {
-		last, err := a.lastCoverage(ctx)
-		if err != nil {
-			return err
-		}
-		c.Late = slices.Clone(c.Late)
-		if len(c.Late) > maxLate {
-			c.Late = []Span{{0, Hashes, c.upTo(0, Hashes)}}
-		}
-		for i, s := range c.Late {
-			c.Late[i].Time = max(s.Time, last.upTo(s.From, s.To))
-		}
+// ErrRolledBack means that the store has lost a coverage, and so perhaps what that told of.
+var ErrRolledBack = errors.New("the store has gone back to an earlier state")
+
+// raceTime is how much later one coverage may land than another that was sent after it.
+const raceTime = 5 * time.Second
+
+// PutCoverage replaces the last, given the latest Sent that the store is known to have taken. A span that is Late keeps
+// the time that it had, if that is later.
+func (a Catalog) PutCoverage(ctx context.Context, c Coverage, taken int64) error {
+	last, err := a.lastCoverage(ctx)
+	if err != nil {
+		return err
+	} else if taken != 0 && last.Sent < taken-raceTime.Microseconds() {
+		return ErrRolledBack
+	}
+	if c.Format, c.Late = format.Coverage, slices.Clone(c.Late); len(c.Late) > maxLate {
+		c.Late = []Span{{0, Hashes, c.upTo(0, Hashes)}}
+	}
+	for i, s := range c.Late {
+		c.Late[i].Time = max(s.Time, last.upTo(s.From, s.To))
 	}
 	return a.putJSON(ctx, coverageKey, c)
 }
@@ -95,6 +104,8 @@ type Record struct {
 	Beat               Beat
 	// Kept is false for an archive that was written before cluster version 5, which says next to nothing.
 	Kept bool
+	// Contested says that two clusters have each been its writer.
+	Contested bool
 	// Unread is why the loss of some objects might not show, if it might not.
 	Unread error
 }
@@ -107,6 +118,9 @@ func (a Catalog) Record(ctx context.Context) (*Record, error) {
 	}
 	r := &Record{coverage: c, started: a.Started.UnixMicro(), Kept: c.Format != 0, heads: map[uint64]Head{}}
 	if err := r.date(ctx, a); err != nil {
+		return nil, err
+	}
+	if r.Contested, err = a.contested(ctx); err != nil {
 		return nil, err
 	}
 	if r.Beat, err = a.LastBeat(ctx); err != nil {

@@ -23,8 +23,8 @@ func TestATimeIsGivenOnlyAsFarAsItsNameIsCovered(t *testing.T) {
 	if !given(7, 20) || given(7, 21) {
 		t.Error("without a coverage, more or less is given than the history reaches")
 	}
-	must(t, a.PutCoverage(ctx, Coverage{Time: 30 * second}))
-	must(t, a.PutCoverage(ctx, Coverage{Time: 50 * second, Late: []Span{{From: 7, To: 8}}}))
+	must(t, a.PutCoverage(ctx, Coverage{Time: 30 * second}, 0))
+	must(t, a.PutCoverage(ctx, Coverage{Time: 50 * second, Late: []Span{{From: 7, To: 8}}}, 0))
 	if !given(7, 30) || given(7, 31) {
 		t.Error("a late name does not keep the time that it had")
 	}
@@ -67,11 +67,20 @@ func TestTheStoresClockCountsOnlyIfTheNodesAreShownToBeFast(t *testing.T) {
 	a.Started = time.Unix(1, 0)
 	stored := now.Add(-time.Hour)
 	for claimed, want := range map[time.Time]time.Time{now: now, now.Add(time.Hour): stored} {
-		must(t, a.PutCoverage(ctx, Coverage{Time: claimed.UnixMicro()}))
+		must(t, a.PutCoverage(ctx, Coverage{Time: claimed.UnixMicro()}, 0))
 		must(t, os.Chtimes(filepath.Join(a.location.Directory(), coverageKey), stored, stored))
 		r, err := a.Record(ctx)
 		if must(t, err); r.Latest().Sub(want).Abs() > 2*storedGrain {
 			t.Errorf("it is whole up to %v, want %v", r.Latest(), want)
 		}
+	}
+}
+
+func TestNoCoverageFollowsOneThatTheStoreHasLost(t *testing.T) {
+	a, ctx := newCatalog(t), t.Context()
+	must(t, a.PutCoverage(ctx, Coverage{Sent: 10 * second}, 0))
+	must(t, a.PutCoverage(ctx, Coverage{Sent: 30 * second}, 11*second))
+	if err := a.PutCoverage(ctx, Coverage{Sent: 70 * second}, 50*second); !errors.Is(err, ErrRolledBack) {
+		t.Errorf("got %v", err)
 	}
 }

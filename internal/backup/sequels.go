@@ -103,8 +103,7 @@ func (a Catalog) MarkContested(ctx context.Context) error {
 	return a.putTwice(ctx, contested, "")
 }
 
-// Contested reports whether that has been recorded.
-func (a Catalog) Contested(ctx context.Context) (bool, error) {
+func (a Catalog) contested(ctx context.Context) (bool, error) {
 	marks, err := a.store.List(ctx, contested)
 	return len(marks) > 0, err
 }

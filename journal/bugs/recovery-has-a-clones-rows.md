@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Nothing can tell such a copy from a cluster that was moved, until the original returns.
 
-**Fix.** A node that has been the writer and then finds a conflict marks the archive as contested, and a recovery from it exits 3. If the original never returns, the copy is the cluster.
+**Fix.** A node that has been the writer and then finds a conflict marks the archive as contested, and a recovery or export from it exits 3. If the original never returns, the copy is the cluster.
 
 **Test.** `TestAClusterThatACloneHasReplacedStopsSaving` in `test/backup`.
 

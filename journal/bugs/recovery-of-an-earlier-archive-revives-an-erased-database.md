@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Later archives were read for revocations and withdrawals, but not for erasures.
 
-**Fix.** It leaves out what the same cluster has marked there. It names, and exits 3 for, what a successor has erased, since that may have been a trial. The earlier archive still has the data, as `db erase` says, and a mark expires a day after the retention.
+**Fix.** It leaves out what the same cluster has marked there. What a successor has erased is named and loses its tokens, and the recovery exits 3, since that may have been a trial. A successor's suspensions are taken too, as the tester of these fixes found that they must be. The earlier archive still has the data, as `db erase` says, and a mark expires a day after the retention.
 
 **Test.** `TestARecoveryOfAnEarlierArchiveLeavesOutWhatWasErasedSince` in `test/backup`.
 

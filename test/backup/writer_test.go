@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -90,14 +91,16 @@ func TestAClusterThatACloneHasReplacedStopsSaving(t *testing.T) {
 	s.awaitState("conflict")
 	moved.exec("acme", insert)
 	moved.awaitSaved()
-	moved.wantExport("acme", 1)
 	s.Eventually("the archive is marked", func() error {
 		if len(storetest.Files(t, s.bucket.Dir, "/contested/")) == 0 {
 			return os.ErrNotExist
 		}
 		return nil
 	})
-	s.sibling().want(3, "two clusters have written", "backup recover --lost-at unknown --from", s.bucket.URL)
+	spare := s.sibling()
+	spare.want(3, "two clusters have written", "backup recover --lost-at unknown --from", s.bucket.URL)
+	spare.wantRows("acme", 1)
+	spare.want(3, "two clusters have written", "backup export acme --from", s.bucket.URL, filepath.Join(t.TempDir(), "acme.db"))
 }
 
 // forgetPlaces makes the next start of some nodes look like one after a reboot.

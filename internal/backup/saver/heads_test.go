@@ -26,7 +26,7 @@ func (w *world) cover() {
 			c.Late = append(c.Late, backup.Span{From: db.Group, To: db.Group + 1, Time: asked.Add(-db.Lag).UnixMicro()})
 		}
 	}
-	must(w.t, w.archive.Catalog().PutCoverage(w.t.Context(), c))
+	must(w.t, w.archive.Catalog().PutCoverage(w.t.Context(), c, 0))
 }
 
 // givesPresent reports whether the archive alone claims to have a database at a time after its last write. It fails the
@@ -177,6 +177,21 @@ func TestManyJobsTakeFewWalks(t *testing.T) {
 		}
 		if time.Sleep(time.Second); looks > 50*databases {
 			t.Errorf("%d jobs took %d looks", databases, looks)
+		}
+	})
+}
+
+func TestAfterADoubtNothingIsCoveredUntilItsChainIsLookedFor(t *testing.T) {
+	afterOneWrite(t, func(t *testing.T, w *world, _ *group) {
+		n := w.nodes[0]
+		w.set(func() { w.fifth = true })
+		time.Sleep(2 * watchEvery)
+		w.set(func() { w.planTime = packEvery })
+		if n.Doubt(); len(n.Glance(t.Context()).Late) != 1 {
+			t.Error("it is covered at once")
+		}
+		if time.Sleep(2 * watchEvery); len(n.Glance(t.Context()).Late) != 0 {
+			t.Error("it stays late")
 		}
 	})
 }

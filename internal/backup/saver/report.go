@@ -296,6 +296,9 @@ func (s *Saver) reportDatabases(r *Report) {
 			r.Behind++
 		}
 		r.Lag = max(r.Lag, min(lag, max(time.Since(s.archive.Started), time.Since(s.started)))) // its starter's clock may be fast
+		if !s.doubtedAt.IsZero() && d.plan.doneAt.Before(s.doubtedAt) {
+			lag = math.MaxInt64
+		}
 		r.noteLag(d.Database, lag)
 		if d.awaits(s.verifyFrom) {
 			r.Unverified++

@@ -25,6 +25,15 @@ func (s *Saver) lookForRollback() {
 	}
 }
 
+// Doubt tells it that the store has been rolled back. No database is covered until its chain has been looked for.
+func (s *Saver) Doubt() {
+	s.update(func() {
+		s.doubtedAt = time.Now()
+		s.alarm()
+	})
+	s.tidyNow.ring()
+}
+
 // noteStored raises the alarm if a database's newest object is gone, even if its chain is whole without. It needs s.mu.
 func (s *Saver) noteStored(d *database, stored time.Time) {
 	if stored.Before(d.stored) {

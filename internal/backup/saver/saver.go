@@ -168,6 +168,7 @@ type Saver struct {
 	awayAt       time.Time // when the key last could not be read, or it was barred; peers may be so a little longer
 	plannedUpTo  time.Time // see planInTurn
 	alarmedAt    time.Time // when a loss last had every chain looked for
+	doubtedAt    time.Time
 	alarmDue     bool      // another has been found since
 	lookedUpTo   time.Time // by the store's clock; see lookForRollback
 	sampledAt    time.Time // when a report last had some looked for

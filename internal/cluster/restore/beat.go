@@ -2,18 +2,28 @@ package restore
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 // beatEvery costs a cluster 720 requests an hour, with its coverage. A longer time would lengthen watchTime.
 const beatEvery = backup.CoverEvery
+
+const (
+	// savedInBeat is how many of each node's databases a beat vouches for, until the nodes may save their heads.
+	savedInBeat = 16
+
+	callLastSaved rpc.Method[string, map[uint64]uint64] = "backup-last-saved"
+)
 
 // beat commits the next beat in the root, and then uploads it. So a copy of the cluster's disks knows none from after
 // it was taken. The count rises only once the archive has the last, so that a cluster which was cut off from the store
@@ -44,10 +54,31 @@ func (w *writer) beat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !w.View().Allows(format.Fifth) {
+		own.Saved = w.lastSaved(ctx)
+	}
 	if err = w.saving.Archive().Catalog().PutBeat(ctx, own); err == nil {
 		w.sentCount = own.Count
 	}
 	return err
+}
+
+// lastSaved asks only the coordinator's cell, so that a beat costs a large cluster no more than a small one.
+func (w *writer) lastSaved(ctx context.Context) map[uint64]uint64 {
+	nodes := slices.DeleteFunc(append(slices.Clone(w.View().Mates), w.Self.Name), w.Down)
+	answers, _ := askEach(ctx, w.Backup, nodes, callLastSaved, w.saving.archive, time.Second)
+	all := map[uint64]uint64{}
+	for _, indexes := range answers {
+		maps.Copy(all, indexes)
+	}
+	return all
+}
+
+func (b peer) lastSavedHere(_ context.Context, archive string) (map[uint64]uint64, error) {
+	if s := b.saving.Load(); s != nil && s.archive == archive {
+		return s.LastSaved(savedInBeat), nil
+	}
+	return nil, nil
 }
 
 // ownBeat returns the last that the cluster has committed, whose Count is zero if there is none.

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup/saver"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/format"
@@ -43,9 +45,25 @@ func (b *Backup) saveCoverage(ctx context.Context, status Status, patience time.
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if s.Archive().CheckKey(ctx, b.o.Secret) == nil { // or else it may have been deleted
-		s.Archive().Catalog().PutCoverage(ctx, *status.coverage)
+	if status.covered == 0 && s.Archive().CheckKey(ctx, b.o.Secret) != nil { // it may have been deleted
+		return
 	}
+	c := *status.coverage
+	c.Sent = time.Now().Add(status.skew).UnixMicro()
+	switch err := s.Archive().Catalog().PutCoverage(ctx, c, status.covered); {
+	case err == nil:
+		s.covered.Store(c.Sent)
+	case errors.Is(err, backup.ErrRolledBack): // which the nodes' reports do not know yet
+		b.tellAll(ctx, callDoubt)
+	}
+}
+
+const callDoubt rpc.Method[rpc.None, rpc.None] = "backup-doubt"
+
+func doubtHere(_ context.Context, s *saving) error {
+	s.Doubt()
+	s.covered.Store(0)
+	return nil
 }
 
 // coverageOf sums up the reports that were asked for at a time, given the databases that none of them has.

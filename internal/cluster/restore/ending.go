@@ -115,13 +115,15 @@ func (r *recovery) checkEnding(ctx context.Context, lists, latest []*backup.List
 			"heard from its cluster at %s", needed, alive.Format(time.RFC3339))
 	}
 	r.checkLists(lists, latest)
-	contested, err := r.from.Contested(ctx)
-	if contested {
-		r.note("two clusters have written to this archive, of which one was started from copies of the other's disks, so " +
-			"databases may have either's writes; recover the archive that the real one has begun since, or check the data")
+	if r.record.Contested {
+		r.note("%v", ErrContested)
 	}
-	return err
+	return nil
 }
+
+// ErrContested is what [backup.Record.Contested] means to an operator.
+var ErrContested = errors.New("two clusters have written to this archive, of which one was started from copies of the other's " +
+	"disks, so a database may have either's writes; use the archive that the real one has begun since, or check the data")
 
 func (r *recovery) checkLists(lists, latest []*backup.List) {
 	if share := backup.Unlisted(lists); share > 0 {

@@ -80,6 +80,7 @@ type recovery struct {
 	results []Recovered
 	// knowsRestrictions is false if it is not known which tokens were revoked, and which migrations withdrawn or held.
 	knowsRestrictions bool
+	erasedElsewhere   []string
 	sequels           []sequel
 	// outdated says that the cluster has left the archive.
 	outdated bool

@@ -139,6 +139,7 @@ type Backup struct {
 type saving struct {
 	*saver.Saver
 	archive string
+	covered atomic.Int64 // the Sent of the last coverage that the node has saved, unless that is in doubt
 }
 
 // New must precede the start of the cluster's parts.
@@ -151,6 +152,7 @@ func New(o Options) *Backup {
 	callProbe.Handle(b.Peers, b.probe)
 	callAdmit.Handle(b.Peers, b.admitHere)
 	callAdmitted.Handle(b.Peers, b.admittedHere)
+	callLastSaved.Handle(b.Peers, peer{b}.lastSavedHere)
 	callReport.Handle(b.Peers, b.report)
 	callSaved.Handle(b.Peers, b.savedHere)
 	callForget.Handle(b.Peers, b.forgetHere)
@@ -169,6 +171,7 @@ func New(o Options) *Backup {
 			return nil
 		}))
 	}
+	callDoubt.Handle(b.Peers, b.withSaver(doubtHere))
 	callFlush.Handle(b.Peers, peer{b}.flushHere)
 	callVacate.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.Vacate(ctx) }))
 	callKey.Handle(b.Peers, peer{b}.keyHere)

@@ -55,6 +55,8 @@ type Status struct {
 	reserved bool             // see [saver.Report]
 	partial  bool             // some member has not reported
 	coverage *backup.Coverage // nil unless the nodes have been asked
+	covered  int64            // the latest of the reports
+	skew     time.Duration    // from this node's clock to most
 }
 
 // An inquiry asks for a node's report, and tells it of the caller's topology.
@@ -74,8 +76,8 @@ type report struct {
 	Requests saver.Requests
 	// Led sums up the tenants that the node leads, and Listed those that its shards list.
 	Led, Listed health.Checksum
-	// Clock is the node's time as it was asked, in Unix microseconds. It needs format.Fifth.
-	Clock int64 `json:",omitempty"`
+	// Clock is the node's time as it was asked, in Unix microseconds, and Covered is that of its [saving]. They need format.Fifth.
+	Clock, Covered int64 `json:",omitempty"`
 }
 
 // A shardSum is the checksum of a shard's databases, as long as the shard has a revision.
@@ -94,7 +96,7 @@ func (b *Backup) report(ctx context.Context, q inquiry) (r report, _ error) {
 		return r, fmt.Errorf("%w: it has not begun to save", outcome.ErrNotApplied)
 	}
 	if v.Allows(format.Fifth) {
-		r.Clock = time.Now().UnixMicro()
+		r.Clock, r.Covered = time.Now().UnixMicro(), s.covered.Load()
 	}
 	s.Join(q.Requests)
 	look := s.Report
@@ -185,7 +187,7 @@ func (b *Backup) status(ctx context.Context, q inquiry) Status {
 
 	var unaccounted []directory.Entry
 	asked, reports := time.Now(), b.reports(ctx, t, q)
-	asked = byMostClocks(asked, reports)
+	s.skew = byMostClocks(asked, reports).Sub(asked)
 	if !accounts(t, reports) {
 		if reports, unaccounted = b.accountForEach(ctx, t, q); len(unaccounted) > 0 {
 			s.Behind += len(unaccounted)
@@ -194,13 +196,14 @@ func (b *Backup) status(ctx context.Context, q inquiry) Status {
 		}
 	}
 	if t.Allows(format.Fifth) {
-		s.coverage = coverageOf(t, asked, reports, unaccounted)
+		s.coverage = coverageOf(t, asked.Add(s.skew), reports, unaccounted)
 	}
 	s.Unverified, s.partial = b.unaware(reports), len(reports) < len(t.Members())
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		r := reports[node]
 		s.Lag = max(s.Lag, math.Ceil(r.Lag.Seconds()*1000)/1000)
 		s.Behind, s.Gaps, s.Bytes = s.Behind+r.Behind, s.Gaps+r.Gaps, s.Bytes+r.Bytes
+		s.covered = max(s.covered, r.Covered)
 		s.Drills, s.reserved = s.Drills+r.Drills, s.reserved || r.Reserved
 		s.Unverified, s.Stalled = s.Unverified+r.Unverified, s.Stalled || r.Stalled
 		for _, p := range r.Problems {

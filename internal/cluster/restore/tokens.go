@@ -146,7 +146,7 @@ func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (mu
 	if err == nil && r.record.LostSettings(l) {
 		err = backup.ErrDamaged
 	}
-	outdated, foreign := r.outdated, false
+	outdated, foreign := r.outdated, slices.Contains(r.erasedElsewhere, l.Name)
 	for _, s := range r.sequels {
 		if err != nil {
 			break
@@ -167,7 +167,11 @@ func (r *recovery) latestSettings(ctx context.Context, lives []*backup.Life) (mu
 				l.Settings.Suspension, l.Settings.SuspensionVersion = before.Suspension, before.SuspensionVersion
 			}
 		default: // epochs only rise. A deletion there may be no more than the end of a rehearsal.
-			ended = ended || lives[len(lives)-1].Settings.NotBefore > l.Settings.NotBefore
+			there := lives[len(lives)-1].Settings
+			if ended = ended || there.NotBefore > l.Settings.NotBefore; there.Suspension > l.Settings.Suspension {
+				l.Settings.Suspension = there.Suspension
+				l.Settings.SuspensionVersion = max(l.Settings.SuspensionVersion, there.SuspensionVersion)
+			}
 		}
 	}
 	if err != nil {
@@ -207,12 +211,14 @@ func (s sequel) lacks(name string) bool {
 	return i >= 0 && !slices.ContainsFunc(s.lists[i].Databases, func(db backup.Listed) bool { return db.Name == name })
 }
 
-// heedErasures leaves out what the cluster has erased since. Another's erasures are only named, since it may be a trial.
+// heedErasures leaves out what the cluster has erased since. What another has erased is named and loses its
+// tokens, since that one may be a trial.
 func (r *recovery) heedErasures(ctx context.Context, s sequel) error {
 	if s.own && !s.parted {
 		return r.census.LeaveOutErased(ctx, s.Catalog)
 	}
 	names, err := s.ErasedNames(ctx, r.census.Names)
+	r.erasedElsewhere = append(r.erasedElsewhere, names...)
 	for _, name := range names {
 		r.note("%s has since been erased by the cluster that saves to %s; erase it here too if that was meant", name, s.Location())
 	}
