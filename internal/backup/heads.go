@@ -30,7 +30,8 @@ func (a Catalog) PutHeads(ctx context.Context, node string, heads []Head) error 
 	return err
 }
 
-func (a Catalog) headsOf(ctx context.Context, node string) ([]Head, error) {
+// HeadsOf returns a node's.
+func (a Catalog) HeadsOf(ctx context.Context, node string) ([]Head, error) {
 	data, err := a.get(ctx, headsPrefix+node)
 	if err != nil {
 		return nil, err
@@ -55,7 +56,7 @@ func (r *Record) readHeads(ctx context.Context, a Catalog) error {
 	g.SetLimit(readsAtOnce)
 	for _, item := range items {
 		g.Go(func() error {
-			heads, err := a.headsOf(ctx, item.Name)
+			heads, err := a.HeadsOf(ctx, item.Name)
 			if errors.Is(err, ErrDamaged) {
 				return nil
 			}

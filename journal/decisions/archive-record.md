@@ -16,7 +16,7 @@ The figures are computed, and only the chosen option was built. `internal/backup
 
 - *The coverage* has one time, and the ranges of hashes that are later than 15 s, each with its own. A database without a leader keeps the time that it had. Beyond 4,096 ranges all take the earliest.
 - *A status saves it too.* Otherwise a time was refused for up to 20 s after `backup status` had vouched for it, and for good if the cluster was then lost. `backup stop` asks for the status, and so leaves an exact last record.
-- *The heads* go up only when they have changed. The coverage names the nodes that have some, so their own loss shows.
+- *The heads* go up only when they have changed. The coverage names the nodes that have some, so their own loss shows. An idle node reads its own back every ten minutes, or their loss would have lasted.
 
 **The time of the loss** is still the operator's to give. Without it a recovery could be refused, or take the present for that time, or do its work and exit 3. The first blocks someone in a disaster over a flag. The second passes a bucket that was rolled back by under a minute just before a quick recovery. The third was chosen, and a repeat with the flag costs little.
 

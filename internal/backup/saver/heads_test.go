@@ -195,3 +195,15 @@ func TestAfterADoubtNothingIsCoveredUntilItsChainIsLookedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIdleNodeSavesItsHeadsAgainIfTheyAreLost(t *testing.T) {
+	withEachDamage(t, func(w *world, damage func(string)) {
+		w.set(func() { w.fifth = true })
+		time.Sleep(time.Minute)
+		damage(w.objects("/heads/")[0])
+		time.Sleep(watchAtRestEvery + time.Minute)
+		if heads, err := w.archive.Catalog().HeadsOf(w.t.Context(), "n0"); len(heads) != len(w.groups) {
+			w.t.Errorf("it has %v: %v", heads, err)
+		}
+	})
+}

@@ -237,7 +237,7 @@ func (s *Saver) Glance(ctx context.Context) Report {
 	s.reportChores(&r)
 	r.Stalled = len(r.Problems) > 0 && (!s.mayWrite() || max(s.chores[readingBack].failures, s.chores[readingDeleted].failures) > 1)
 	s.reportDatabases(&r)
-	if r.HasHeads = !s.headsSavedAt.IsZero(); !s.o.allowsFifth() {
+	if r.HasHeads = s.hasHeads; !s.o.allowsFifth() {
 		r.Late, r.Usual = nil, 0
 	}
 	return r

@@ -161,27 +161,27 @@ type Saver struct {
 
 	mu sync.Mutex
 	// changed is broadcast whenever there may be other work, or some has ended.
-	changed      *sync.Cond
-	changes      uint64               // counts those times
-	databases    map[uint64]*database // those that it leads
-	replicas     map[uint64]presence
-	awayAt       time.Time // when the key last could not be read, or it was barred; peers may be so a little longer
-	plannedUpTo  time.Time // see planInTurn
-	alarmedAt    time.Time // when a loss last had every chain looked for
-	doubtedAt    time.Time
-	alarmDue     bool      // another has been found since
-	lookedUpTo   time.Time // by the store's clock; see lookForRollback
-	sampledAt    time.Time // when a report last had some looked for
-	scannedAt    time.Time
-	headsSavedAt time.Time
-	packedAt     time.Time
-	packs        *backup.Packs
-	queue        []*queued      // in the spool, and not yet in the archive
-	uploaded     []*backup.Pack // in both
-	spooled      amount
-	leftover     int64 // the bytes that earlier processes have left in the spool
-	spoolLimit   int64 // as of the last pack
-	chores       [numChores]attempt
+	changed     *sync.Cond
+	changes     uint64               // counts those times
+	databases   map[uint64]*database // those that it leads
+	replicas    map[uint64]presence
+	awayAt      time.Time // when the key last could not be read, or it was barred; peers may be so a little longer
+	plannedUpTo time.Time // see planInTurn
+	alarmedAt   time.Time // when a loss last had every chain looked for
+	doubtedAt   time.Time
+	alarmDue    bool      // another has been found since
+	lookedUpTo  time.Time // by the store's clock; see lookForRollback
+	sampledAt   time.Time // when a report last had some looked for
+	scannedAt   time.Time
+	hasHeads    bool // in the archive
+	packedAt    time.Time
+	packs       *backup.Packs
+	queue       []*queued      // in the spool, and not yet in the archive
+	uploaded    []*backup.Pack // in both
+	spooled     amount
+	leftover    int64 // the bytes that earlier processes have left in the spool
+	spoolLimit  int64 // as of the last pack
+	chores      [numChores]attempt
 	// verifyFrom is when an operator last asked for everything to be read back, and drillFrom restored too.
 	verifyFrom, drillFrom time.Time
 	// lostPack is the last sign that one was lost or damaged, and doubt the last backup.PackView.Doubt.

@@ -19,7 +19,7 @@ import (
 // The archive's [backup.Coverage] is the cluster's status, as a reader without a cluster needs it. The coordinator saves
 // it every beatEvery. So does whoever answers an operator, so that a recovery knows what the status has vouched for.
 
-// coverPatience is how long a status waits for that.
+// coverPatience is how long a status waits for that, unless it is ok.
 const coverPatience = 2 * time.Second
 
 // cover runs beside the beat, which must not wait for nodes that hang.

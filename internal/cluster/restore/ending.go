@@ -67,7 +67,7 @@ func (r *recovery) readRecord(ctx context.Context) (err error) {
 			return ctx.Err()
 		}
 	}
-	r.listed, r.rehearses = time.Now(), err == nil && r.record.Latest().After(first)
+	r.listed, r.rehearses = time.Now(), err == nil && (r.record.Latest().After(first) || first.After(r.Started))
 	return err
 }
 

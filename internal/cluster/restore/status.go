@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup/saver"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
@@ -163,7 +164,9 @@ func (b *Backup) unaware(reports map[string]report) (databases int) {
 // Status has every node look at the archive, and wakes no tenant's database. The node must be a member.
 func (b *Backup) Status(ctx context.Context) Status {
 	s := b.status(ctx, inquiry{})
-	if !s.Stalled {
+	if s.State == saver.OK {
+		b.saveCoverage(ctx, s, env.Patience)
+	} else if !s.Stalled {
 		b.saveCoverage(ctx, s, coverPatience)
 	}
 	return s
