@@ -25,9 +25,9 @@ const (
 	maxColumns = 2000 - 2
 	// rebuiltTable holds a table's rows while that is made anew.
 	rebuiltTable = "_flotilla_rebuilt"
-	// To add a column takes about as long as to copy rowsPerColumn, in a large schema.
-	rowsPerColumn = 5000
-	binary        = "BINARY"
+	// To copy fewRows is quicker than to have SQLite read a large schema again.
+	fewRows = 100
+	binary  = "BINARY"
 )
 
 // affinityOf follows SQLite's rules, but does not tell INTEGER from NUMERIC, which store and compare alike.
@@ -129,7 +129,7 @@ func (t *tables) define(statements ...string) (err error) {
 
 func createTable(table string, columns []column) string {
 	var sql strings.Builder
-	sql.WriteString("CREATE TABLE main." + sqltext.Quoted(table) + firstColumns)
+	sql.WriteString("CREATE TABLE " + sqltext.Quoted(table) + firstColumns)
 	for _, c := range columns {
 		sql.WriteString(c.definition() + ", ")
 	}
@@ -144,14 +144,13 @@ func (t *tables) widen(database, table string, needed []column) error {
 	} else if !exists {
 		return t.define(createTable(table, needed))
 	}
-	columns, retyped, theirs := slices.Clone(present), false, byName(needed)
+	columns, theirs := slices.Clone(present), byName(needed)
 	for i, c := range present {
 		name := sqltext.Upper(c.Name)
 		if other, isNeeded := theirs[name]; isNeeded && c.byUser != "" {
 			return fmt.Errorf("its table %.60q has a column %.60q, as you have added to the mirror's; rename that", table, c.Name)
 		} else if isNeeded && !actAlike(c.Type, other.Type) {
 			columns[i].Type = shared(c.Type, other.Type)
-			retyped = retyped || !actAlike(c.Type, columns[i].Type)
 			t.markUntidy(table)
 		}
 		delete(theirs, name)
@@ -161,27 +160,63 @@ func (t *tables) widen(database, table string, needed []column) error {
 			columns = append(columns, c)
 		}
 	}
-	added := columns[len(present):]
 	if len(columns) > maxColumns {
 		if columns, err = t.makeRoom(database, table, columns, needed); err != nil {
 			return err
 		}
-		return t.rebuild(table, present, columns)
 	}
-	isLarge := len(added) <= 1
-	if !retyped && !isLarge {
-		isLarge, err = t.finds("SELECT 1 FROM main."+sqltext.Quoted(table)+" LIMIT 1 OFFSET ?", int64(rowsPerColumn*len(added)))
-	}
-	if err == nil && (retyped || !isLarge) {
-		return t.rebuild(table, present, columns)
-	}
-	for i := 0; i < len(added) && err == nil; i++ {
-		err = t.define("ALTER TABLE main." + sqltext.Quoted(table) + " ADD " + added[i].definition())
-	}
-	return err
+	return t.redefine(table, present, columns)
 }
 
-// rebuild gives a table other columns, and keeps the user's indexes and triggers. It copies the rows twice, since any ALTER
+func (t *tables) hasFewRows(table string) (bool, error) {
+	many, err := t.finds("SELECT 1 FROM main."+sqltext.Quoted(table)+" LIMIT 1 OFFSET ?", int64(fewRows))
+	return !many, err
+}
+
+// redefine gives a table other columns, if they differ. It leaves the rows as they are stored, unless a column goes, or stops
+// being REAL and has its whole numbers stored as integers.
+func (t *tables) redefine(table string, present, columns []column) error {
+	moves, retypes := len(columns) < len(present), false
+	for i := 0; i < len(present) && !moves; i++ {
+		was, now := present[i], columns[i]
+		retypes = retypes || !actAlike(was.Type, now.Type)
+		moves = was.Name != now.Name || affinityOf(was.Declared) == "REAL" && affinityOf(now.Declared) != "REAL"
+	}
+	if !moves && !retypes && len(columns) == len(present) {
+		return nil
+	} else if few, err := t.hasFewRows(table); err != nil {
+		return err
+	} else if few || moves {
+		return t.rebuild(table, present, columns)
+	}
+	return t.editSchema(table, columns, retypes)
+}
+
+// editSchema follows https://sqlite.org/lang_altertable.html#otheralter, for a change that affects no stored row.
+func (t *tables) editSchema(table string, columns []column, reindex bool) error {
+	var version int64
+	var afterwards []string
+	err := t.query("PRAGMA main.schema_version", func(row []driver.Value) { version = row[0].(int64) })
+	if err == nil && reindex {
+		err = t.query("SELECT name FROM main.sqlite_schema WHERE type = 'index' AND tbl_name = ? COLLATE NOCASE AND sql NOT NULL",
+			func(row []driver.Value) {
+				afterwards = append(afterwards, "REINDEX main."+sqltext.Quoted(row[0].(string)))
+			}, table)
+	}
+	if err = cmp.Or(err, t.define("PRAGMA writable_schema = ON")); err == nil {
+		_, err = t.conn.Exec("UPDATE main.sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
+			[]driver.Value{createTable(table, columns), table})
+	}
+	if err == nil {
+		err = t.define(fmt.Sprint("PRAGMA main.schema_version = ", version+1))
+	}
+	if err = cmp.Or(err, t.define("PRAGMA writable_schema = RESET")); err != nil {
+		return err
+	}
+	return t.define(append(afterwards, "SELECT 1 FROM main."+sqltext.Quoted(table)+" WHERE 0")...) // which fails if it does not load
+}
+
+// rebuild makes a table anew, and keeps the user's indexes and triggers. It copies the rows twice, since any ALTER
 // TABLE has SQLite read the whole schema again.
 func (t *tables) rebuild(table string, present, columns []column) error {
 	names, had := "_database, _key", byName(present)

@@ -92,6 +92,7 @@ func (h *history) disturb(name string) {
 	switch n := h.rng.IntN(20); {
 	case h.firms[name] == nil:
 		h.commit(name, "CREATE TABLE t(id INTEGER PRIMARY KEY, a "+declared()+", b "+declared()+", pad)")
+		h.commit(name, fmt.Sprint(numbers, "INSERT INTO t(id, a) SELECT 100 + i, ", value(), " FROM n LIMIT ", h.rng.IntN(2)*fewRows))
 		h.lives[name] = append(h.lives[name], h.firms[name].group)
 	case n < 2:
 		h.locked(func() { h.silent[name] = true })

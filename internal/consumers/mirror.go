@@ -68,10 +68,7 @@ func Mirror(ctx context.Context, o Options, path string) error {
 	err = m.follower.run(ctx)
 	stop()
 	tidier.Wait()
-	for more := true; more && ctx.Err() == nil; {
-		more, _ = m.tidySome()
-	}
-	return err
+	return cmp.Or(err, m.tidyAll(ctx, 0))
 }
 
 // placesToResume has the databases copied anew that release 0.2 has mirrored, without their types.

@@ -20,14 +20,24 @@ func (f *fleet) expectFailed(want string) {
 }
 
 func TestTheMirrorComparesAsItsSourcesDo(t *testing.T) {
+	for _, c := range []struct {
+		more int // with many rows, a table is not copied
+		rate string
+	}{{0, "INT"}, {2 * fewRows, "INT"}, {2 * fewRows, "REAL"}} {
+		comparesAsItsSources(t, c.more, c.rate)
+	}
+}
+
+func comparesAsItsSources(t *testing.T, more int, rate string) {
 	withFleet(t, func(f *fleet) {
 		const table = "CREATE TABLE p(account TEXT, payee TEXT COLLATE NOCASE, amount DECIMAL(12, 2), rate REAL)"
 		f.exec("acme", table, "INSERT INTO p VALUES ('1200', 'Acme', 150.5, 1), ('4400', 'ACME', 20, 2)",
-			"CREATE TABLE s(a ANY) STRICT", "INSERT INTO s VALUES ('007')")
+			"CREATE TABLE s(a ANY) STRICT", "INSERT INTO s VALUES ('007')", fmt.Sprint(numbers, "INSERT INTO p(payee) SELECT char(65 + i % 58) FROM n LIMIT ", more))
 		conditions := []string{"account BETWEEN 4000 AND 4999", "amount >= '100.00'", "payee = 'acme'", "rate = '2'"}
 		compare := func() {
 			f.Helper()
 			f.check(f.mirrorOnce())
+			f.expect("PRAGMA integrity_check", "ok")
 			for _, c := range conditions {
 				f.expect("SELECT count(*) FROM p WHERE _database = 'acme' AND "+c, f.askSource("acme", "SELECT count(*) FROM p WHERE "+c))
 			}
@@ -41,10 +51,11 @@ func TestTheMirrorComparesAsItsSourcesDo(t *testing.T) {
 			t.Errorf("it has made %d copies", f.exports)
 		}
 
-		f.exec("bolt", "CREATE TABLE p(account INT, payee TEXT, amount TEXT, rate INT)", "INSERT INTO p VALUES (7, 'b', '007', 3)")
+		f.exec("bolt", "CREATE TABLE p(account INT, payee TEXT, amount TEXT, rate "+rate+")", "INSERT INTO p VALUES (7, 'b', '007', 3)")
 		f.check(f.mirrorOnce())
-		const values = "SELECT group_concat(quote(account) || quote(amount) || quote(rate), ' ') FROM p"
-		f.expect(values, "'1200'150.51.0 '4400'202.0 7'007'3")
+		const values = "SELECT group_concat(quote(account) || quote(amount) || quote(rate), ' ' ORDER BY _database, _key) FROM p WHERE account"
+		f.expect(values, "'1200'150.51.0 '4400'202.0 7'007'"+f.askSource("bolt", "SELECT rate FROM p"))
+		f.expect("PRAGMA integrity_check", "ok")
 		if !strings.Contains(f.logged(), "column=amount") {
 			t.Errorf("it does not say that the types differ:\n%s", f.logged())
 		}
@@ -278,5 +289,38 @@ func TestANodeThatHasNotHeardOfTheFeedLeavesNoDatabaseOut(t *testing.T) {
 		f.unaware = false
 		f.check(f.mirrorOnce())
 		f.expect("SELECT a FROM t", "1")
+	})
+}
+
+func TestOneTenantsColumnsTakeNoRoomInTheOthersRows(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.exec("acme", "CREATE TABLE t(cents INT)", numbers+"INSERT INTO t SELECT i FROM n LIMIT 10000")
+		f.check(f.mirrorOnce())
+		f.exec("wide", "CREATE TABLE t(cents TEXT, "+columnsNamed("c", 1100)+")")
+		f.check(f.mirrorOnce())
+		f.exec("wide", "ALTER TABLE t DROP c1")
+		f.check(f.mirrorOnce())
+		f.expect("SELECT page_count < 200 FROM pragma_page_count", "1")
+		f.delete("wide")
+		f.check(f.mirrorOnce())
+		f.expect("SELECT group_concat(name) || (SELECT count(*) FROM t WHERE cents = '7') FROM pragma_table_info('t')", "_database,_key,cents1")
+	})
+}
+
+func TestATableThatCouldNotBeGivenItsTypesIsTriedAgain(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.exec("acme", "CREATE TABLE t(a COLLATE NOCASE)", "INSERT INTO t VALUES ('a'), ('A')", "CREATE TABLE u(a TEXT)", "INSERT INTO u VALUES (1)")
+		f.exec("bolt", "CREATE TABLE t(a)", "CREATE TABLE u(a)")
+		f.check(f.mirrorOnce())
+		f.expect("CREATE UNIQUE INDEX obstacle ON t(a)", "")
+		if f.delete("bolt"); f.mirrorOnce() == nil {
+			t.Error("with Once it has succeeded")
+		}
+		f.expect("SELECT count(*) FROM u WHERE a = 1", "1")
+		defer f.start(f.mirror)()
+		time.Sleep(time.Second)
+		f.expect("DROP INDEX obstacle", "")
+		time.Sleep(2 * tidyRetry)
+		f.expect("SELECT count(*) FROM t WHERE a = 'a'", "2")
 	})
 }

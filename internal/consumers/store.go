@@ -225,11 +225,15 @@ func (s *store) commit(work func() error) error {
 	return j.err
 }
 
-// commitAlone is commit for a job that runs only once.
-func (s *store) commitAlone(work func() error) error {
+// commitAlone is commit for a job that runs only once. If it commits, then runs before any other job.
+func (s *store) commitAlone(work func() error, then func()) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	return s.transact(&job{work: work})
+	err := s.transact(&job{work: work})
+	if err == nil {
+		then()
+	}
+	return err
 }
 
 // commitWith is commit for a job that may read another file as the schema "export". It is told whether it can: SQLite

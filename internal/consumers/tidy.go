@@ -3,6 +3,7 @@ package consumers
 import (
 	"context"
 	"database/sql/driver"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -17,7 +18,10 @@ import (
 const (
 	tidyRest = 9
 	// A transaction begins on no further table after tidyTime.
-	tidyTime = 200 * time.Millisecond
+	tidyTime  = 200 * time.Millisecond
+	tidyRetry = time.Minute
+	// A copy stores a byte for each column in every row. So dead columns stay in a large table that would keep over manyColumns.
+	manyColumns = 256
 )
 
 // markUntidy is for a job.
@@ -27,42 +31,57 @@ func (t *tables) markUntidy(table string) {
 }
 
 func (t *tables) keepTidy(ctx context.Context) {
-	for t.tidier.Wait(ctx, work.Forever) {
-		for more := true; more && ctx.Err() == nil; {
-			var took time.Duration
-			more, took = t.tidySome()
-			work.Sleep(ctx, tidyRest*took)
+	for pause := work.Forever; t.tidier.Wait(ctx, pause); {
+		if pause = work.Forever; t.tidyAll(ctx, tidyRest) != nil {
+			pause = tidyRetry
+			work.Sleep(ctx, tidyRetry/10)
 		}
 	}
 }
 
-// tidySome reports whether more is left. A table that it fails on stays as it is, with all of its rows.
-func (t *tables) tidySome() (more bool, took time.Duration) {
-	var began time.Time
-	var done []string
-	err := t.commitAlone(func() error {
-		if began = time.Now(); len(t.untidy) == 0 {
-			return nil
-		}
-		sources, objects, err := t.survey()
-		for deadline := time.Now().Add(tidyTime); err == nil && len(t.untidy) > 0 && time.Now().Before(deadline); {
-			for table := range t.untidy {
+// tidyAll rests for so many times as long as each transaction has taken. A table that it fails on stays as it is, with all of
+// its rows, for the next time.
+func (t *tables) tidyAll(ctx context.Context, rest time.Duration) (failure error) {
+	failed := map[string]bool{}
+	for ctx.Err() == nil {
+		var done []string
+		var took time.Duration
+		err := t.commitAlone(func() (err error) {
+			began := time.Now()
+			done, err = t.tidySome(failed)
+			took = time.Since(began)
+			return err
+		}, func() {
+			for _, table := range done {
 				delete(t.untidy, table)
-				done = append(done, table)
-				err = t.tidy(table, sources[sqltext.Upper(table)], objects)
-				break
 			}
+		})
+		if err != nil {
+			failure = fmt.Errorf("cannot bring the columns of the mirror's tables %.60q up to date: %w", done[max(0, len(done)-1):], err)
+			t.logger.Warn("will try again", "error", failure)
 		}
-		for i := 0; err != nil && i < len(done)-1; i++ { // which are rolled back with it
-			t.untidy[done[i]] = true
+		if len(done) == 0 {
+			break
+		} else if err != nil {
+			failed[done[len(done)-1]] = true
 		}
-		more = len(t.untidy) > 0 && len(done) > 0
-		return err
-	})
-	if err != nil {
-		t.logger.Warn("cannot bring a table's columns up to date", "table", done[max(0, len(done)-1):], "error", err)
+		work.Sleep(ctx, rest*took)
 	}
-	return more, time.Since(began)
+	return failure
+}
+
+// tidySome is a job. It returns the tables that it has begun on, of which the last is the cause of any error.
+func (t *tables) tidySome(except map[string]bool) (begun []string, _ error) {
+	due := slices.DeleteFunc(slices.Sorted(maps.Keys(t.untidy)), func(table string) bool { return except[table] })
+	if len(due) == 0 {
+		return nil, nil
+	}
+	sources, objects, err := t.survey()
+	for deadline := time.Now().Add(tidyTime); err == nil && len(begun) < len(due) && time.Now().Before(deadline); {
+		begun = due[:len(begun)+1]
+		err = t.tidy(due[len(begun)-1], sources[sqltext.Upper(due[len(begun)-1])], objects)
+	}
+	return begun, err
 }
 
 // survey returns the tables of all layouts by name, and the words in each of the user's indexes, views and triggers. Those
@@ -114,8 +133,7 @@ func (t *tables) tidy(table string, sources [][]column, objects []map[string]boo
 		}
 		types[name] = c.Type
 	}
-	var columns []column
-	changed := false
+	var columns, retyped []column
 	for _, c := range present {
 		agreed, used := types[sqltext.Upper(c.Name)]
 		if disputed[sqltext.Upper(c.Name)] {
@@ -123,13 +141,16 @@ func (t *tables) tidy(table string, sources [][]column, objects []map[string]boo
 				"table", table, "column", c.Name)
 		}
 		if used {
-			changed, columns = changed || !actAlike(c.Type, agreed), append(columns, column{Name: c.Name, Type: agreed})
-		} else if c.byUser != "" || isNamed(c.Name) {
+			c.Type = agreed
+		}
+		if retyped = append(retyped, c); used || c.byUser != "" || isNamed(c.Name) {
 			columns = append(columns, c)
 		}
 	}
-	if !changed && len(columns) == len(present) {
-		return nil
+	if few, err := t.hasFewRows(table); err != nil {
+		return err
+	} else if !few && len(columns) > manyColumns {
+		columns = retyped
 	}
-	return t.rebuild(table, present, columns)
+	return t.redefine(table, present, columns)
 }
