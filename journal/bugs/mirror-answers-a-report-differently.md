@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `consumers.TestTheMirrorComparesAsItsSourcesDo`, `TestAMirrorWithoutTypesGetsThem`.
 
-**Cost.** A change of type copies the mirror's table. Before version 5, so does each migration its database.
+**Cost.** Losing the type REAL copies the mirror's table. Before version 5, each migration copies its database.

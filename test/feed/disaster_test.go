@@ -56,6 +56,9 @@ func TestARecoveredClusterKeepsItsSettings(t *testing.T) {
 	lost.create("exempt", table)
 	lost.insist("", "feed", "off", "exempt")
 	cursor := lost.expect("acme", "", "on schema insert")
+	lost.create("deleted", table)
+	unaware := lost.expect("deleted", "", "on schema")
+	lost.insist("not found", "db", "delete", "deleted", "--yes")
 	lost.run("backup", "start", bucket)
 	lost.insist("", "backup", "stop")
 	harness.Kill(lost.Nodes...)
@@ -72,6 +75,7 @@ func TestARecoveredClusterKeepsItsSettings(t *testing.T) {
 	f.insist("", "backup", "recover", "--lost-at", "unknown", "--from", bucket, "--keep-tokens")
 
 	f.expect("acme", cursor, "recovered")
+	f.expect("deleted", unaware, "deleted")
 	f.exec("exempt", "INSERT INTO t VALUES (1, 'unrecorded')")
 	f.create("later", table, "INSERT INTO t VALUES (1, 'future')")
 	if rows := f.mirrored(filepath.Join(f.dir, "mirror.db")); rows != "acme=kept later=future" {

@@ -126,6 +126,9 @@ func (f *Feeds) readOnce(ctx context.Context, q Query) (a Answer, err error) {
 
 // checkDeleted asks for proof that a name without a database has had one. A cluster that is still to be recovered has none.
 func (f *Feeds) checkDeleted(ctx context.Context, q Query) error {
+	if f.members.View().Recovered.Whole {
+		return nil
+	}
 	isDeletion := func(d directory.Deletion) bool { return d.Deleted && d.Mark != directory.Rescued }
 	dir, group := f.members.Directory(), q.After.Group
 	if isDeletion(dir.Deletions(ctx, []directory.Entry{{Name: q.Name, Group: group}})[group]) {

@@ -34,6 +34,9 @@ const (
 	Complete, Incomplete = "complete", "incomplete"
 )
 
+// missing begins the problem of a database that was not made.
+const missing = "missing: "
+
 const endsEarly = "it ends before a gap, and may lack later writes"
 
 // recoverAttempts outlasts an election, or a store that stumbles.
@@ -312,7 +315,11 @@ func rootParts(lists []*backup.List) map[string]json.RawMessage {
 
 func (r *recovery) run(ctx context.Context, lists []*backup.List) {
 	r.Log.Info("recovering from a backup", "from", r.From)
-	if err := r.recoverAll(ctx, lists); err != nil {
+	err := r.recoverAll(ctx, lists)
+	if err == nil {
+		err = r.noteWhole(ctx)
+	}
+	if err != nil {
 		r.note("it has stopped, and resumes if it is repeated: %v", err)
 	}
 	r.update(func() {
@@ -322,6 +329,20 @@ func (r *recovery) run(ctx context.Context, lists []*backup.List) {
 		}
 	})
 	r.Log.Info("the recovery has ended", "state", r.State, "databases", len(r.results))
+}
+
+// noteWhole lets the readers of feeds take a name that has no database for deleted.
+func (r *recovery) noteWhole(ctx context.Context) error {
+	isMissing := func(db Recovered) bool { return strings.HasPrefix(db.Problem, missing) }
+	if len(r.progress().Problems) > 0 || slices.ContainsFunc(r.results, isMissing) || !r.View().Allows(format.Fifth) {
+		return nil
+	}
+	return r.Amend(ctx, func(t *topology.Topology) error {
+		if t.Recovered == r.moment() {
+			t.Recovered.Whole = true
+		}
+		return nil
+	})
 }
 
 func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
@@ -346,7 +367,7 @@ func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
 		for attempt := 1; ; attempt++ {
 			var err error
 			if r.results[i], err = r.recoverOne(ctx, name); err != nil {
-				r.results[i] = Recovered{Name: name, Problem: "missing: " + err.Error()}
+				r.results[i] = Recovered{Name: name, Problem: missing + err.Error()}
 			}
 			passing := errors.Is(err, outcome.ErrNotApplied) || errors.Is(err, outcome.ErrUnknown) ||
 				errors.Is(err, outcome.ErrExists)

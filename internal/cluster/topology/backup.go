@@ -17,6 +17,8 @@ type Recovered struct {
 	Archive string `json:"archive"`
 	// At is a time in UTC, or empty for the latest state.
 	At string `json:"at,omitempty"`
+	// Whole says that it has ended with every database that the archive's cluster had. It needs format.Fifth.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // A Former is an archive that the cluster has left, and has yet to mark as outdated.
