@@ -1,9 +1,8 @@
 // A call sends the same bytes, at any node, until their answer is definite.
-import { randomUUID } from "node:crypto";
 import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
 import { Cursor } from "./cursor.js";
 import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
-import { fitsHeader, headersFor, type Answer, type Exchange, type Headers } from "./http.js";
+import { fitsHeader, headersFor, type Answer, type Exchange } from "./http.js";
 import { takesLock } from "./line.js";
 import { decode, encode, failed, kinds, type Reply, type Request } from "./request.js";
 
@@ -80,7 +79,6 @@ interface Setback extends Failure {
 
 class Call {
   readonly #body: string | undefined;
-  readonly #headers: Headers;
   readonly #running = new Set<Attempt>();
   readonly #ticker = setInterval(() => this.#tick(), TICK);
   #pause: NodeJS.Timeout | undefined;
@@ -102,8 +100,6 @@ class Call {
     readonly resolve: (reply: Reply) => void,
   ) {
     this.#body = request.readsFeed === undefined ? encode(request) : undefined;
-    this.#headers = headersFor(token);
-    if (request.key !== undefined) this.#headers["idempotency-key"] = request.key;
   }
 
   start(): void {
@@ -113,8 +109,10 @@ class Call {
     this.#patience ??= isBlindRead ? BLIND_PATIENCE : this.request.kind.patience * (1 + ((this.#body?.length ?? 0) >> 20));
     const { readsFeed, asCursor } = this.request;
     const path = `/db/${name}/${readsFeed === undefined ? (asCursor ? "v3/cursor" : "v3/pipeline") : `changes?${readsFeed}`}`;
-    const echo = randomUUID();
-    const headers: Headers = { ...this.#headers, "flotilla-echo": echo };
+    const echo = Math.random().toString(36).slice(2);
+    const headers = headersFor(this.token);
+    headers["flotilla-echo"] = echo;
+    if (this.request.key !== undefined) headers["idempotency-key"] = this.request.key;
     if (!node.given) headers["flotilla-cluster"] = node.cluster!;
     const attempt = { node, echo, exchange: cluster.send(node.url, path, headers, this.#body), began: performance.now() };
     this.#lastStart = attempt.began;

@@ -15,6 +15,10 @@ const ROLLBACK_TIMEOUT = 5000;
 const BEGIN_WRITE = stepOf("BEGIN IMMEDIATE");
 const BEGIN_READ = stepOf("BEGIN TRANSACTION READONLY");
 const [MARK, UNDO, UNMARK] = ["SAVEPOINT", "ROLLBACK TO", "RELEASE"].map((verb) => stepOf(`${verb} flotilla_call`)) as [Step, Step, Step];
+const BEGAN_WITHOUT_KEY: Failure = {
+  code: "SQLITE_MISUSE", outcome: "not_applied", retryable: false,
+  message: "this transaction began without the key; begin it within the work that the key names",
+};
 
 /**
  * A transaction that spans calls. A node cannot know of a step that never reached it, and would commit the rest.
@@ -156,24 +160,20 @@ export class Transaction implements LibsqlTransaction {
     throw this.#lose(answer.outcome === "key_committed" ? await key.noteFound(this.#database, answer) : answer);
   }
 
-  /** Loses the transaction, unless its run and the caller's key allow a write. */
-  async #checkMayWrite(): Promise<void> {
+  /** Returns why its run or the caller's key allows no write, if that is so. */
+  #whyNotWrite(): Failure | Promise<Failure> | undefined {
     const mayBeStrangers = this.#decoding.ofPrisma && !context.getStore()?.bound; // see prisma.ts
     const given = mayBeStrangers ? undefined : currentKey();
     const isForeign = given !== undefined && given.text !== this.#key?.text;
     const denied = this.#deniedKey ?? (isForeign && given.sentTo !== undefined ? given : undefined);
-    let failure = this.#run?.refusal ?? (denied && (await denied.refuseWrite())) ?? this.#key?.failure;
-    if (failure === undefined && isForeign) {
-      const message = "this transaction began without the key; begin it within the work that the key names";
-      failure = { code: "SQLITE_MISUSE", message, outcome: "not_applied", retryable: false };
-    }
-    if (failure !== undefined) throw this.#lose(failure);
+    return this.#run?.refusal ?? denied?.refuseWrite() ?? this.#key?.failure ?? (isForeign ? BEGAN_WITHOUT_KEY : undefined);
   }
 
   /** Throws if the transaction cannot go on. An error of the SQL usually leaves it open, with nothing of the steps, and is in the reply. */
   async #runWhole(given: Step[], isBatch: boolean): Promise<Reply> {
     checkCounters(given, this.#counters);
-    if (given.some(isWrite)) await this.#checkMayWrite();
+    const refused = given.some(isWrite) && this.#whyNotWrite();
+    if (refused) throw this.#lose(await refused);
     const steps = Settings.withReadBacks(given.map(exceptForeignKeys));
     const mayBeHalved = given.length > 1 && given.some(mayWrite);
     const isMarked = mayBeHalved && !given.some((s) => s.verb === "savepoint");
@@ -185,13 +185,14 @@ export class Transaction implements LibsqlTransaction {
     if ("outcome" in reply) throw this.#lose(reply, isBatch && reply.code.startsWith("SQL") ? results.length : -1);
     this.#counters = checkCounters(given.slice(0, results.length), this.#counters);
     this.#changed ||= this.#wrote && (reply.failure !== undefined || results.some((result, i) => mayHaveChanged(given[i]!, result)));
-    if (reply.failure === undefined || !mayBeHalved) return { ...reply, results };
+    reply.results = results;
+    if (reply.failure === undefined || !mayBeHalved) return reply;
     const failure: Failure = { ...reply.failure, outcome: "not_applied" };
     const undone = isMarked ? await this.#advance([UNDO, UNMARK]) : undefined;
     if (undone === undefined || "outcome" in undone || undone.failure !== undefined) {
       throw this.#lose(undone && "outcome" in undone ? undone : failure, isBatch ? results.length : -1);
     }
-    return { ...reply, results, failure };
+    return { ...reply, failure };
   }
 
   /** Returns a reply if the transaction can go on, and otherwise why not. */
@@ -239,8 +240,8 @@ export class Transaction implements LibsqlTransaction {
     }
     this.#committed = !this.#wrote; // each of its reads has been confirmed, so it cannot fail any more
     if (this.#committed) return this.#rollBack();
-    await this.#checkMayWrite();
-    this.#checkOpen();
+    const refused = this.#whyNotWrite();
+    if (refused) throw this.#lose(await refused);
     this.#closed = true;
     const send = async (): Promise<Reply> => {
       const reply = await call(this.#database, { kind: kinds.commit, baton: this.#baton, steps: [stepOf("COMMIT")] });

@@ -2,13 +2,12 @@
 
 import http.client
 import json
-import os
 import queue
 import random
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from time import monotonic, sleep
+from time import monotonic, monotonic_ns, sleep
 
 from ._cluster import MAX_SILENCE, Cluster, Node, in_background
 from ._errors import NO_ANSWER, Failure, Outcome, answered
@@ -126,7 +125,7 @@ class _Call:
     def exchange(self, node: Node, exchange: Exchange) -> Reply | Failure:
         name, request = self.database.name, self.request
         dial_timeout = min(_DIAL_TIMEOUT if self.cluster.reached else _FIRST_DIAL_TIMEOUT, self.database.timeout)
-        echo = os.urandom(8).hex()
+        echo = f"{monotonic_ns():x}"  # which differs between forked processes too, and takes no call of the system
         headers = f"{self.headers}Flotilla-Echo: {echo}\r\n" + ("" if node.given else f"Flotilla-Cluster: {node.cluster}\r\n")
         response = exchange.send(f"/db/{name}/{request.path()}", headers, self.body or None, dial_timeout)
         if response.getheader("Flotilla-Echo", echo) != echo:

@@ -83,10 +83,10 @@ class Exchange:
     def __init__(self, pool: Pool, tick: Tick) -> None:
         self.tick = tick
         self.sent = False  # until then, it is certain that nothing has left
+        self.keeper: int | None = None  # the process that may read on, if the exchange outlasts its call, and so perhaps a fork
         self._pool = pool
         self._sock: socket.socket | None = None
         self._ticked = time.monotonic()
-        self._process = os.getpid()
 
     def send(self, path: str, headers: str, body: bytes | None, dial_timeout: float) -> http.client.HTTPResponse:
         address = self._pool.address
@@ -120,7 +120,7 @@ class Exchange:
     __del__ = close  # as for a cursor that was dropped before its last row
 
     def wait(self, operation: Callable[..., T], *arguments: Any) -> T:
-        if os.getpid() != self._process:  # as with a cursor whose rows were arriving at a fork
+        if self.keeper is not None and self.keeper != os.getpid():
             raise ConnectionError("the connection is another process's")
         while True:
             if time.monotonic() - self._ticked >= TICK:

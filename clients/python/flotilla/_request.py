@@ -134,6 +134,7 @@ def open_cursor(exchange: Exchange, response: http.client.HTTPResponse, timeout:
     head, first = _parse(response.readline()), _parse(response.readline())
     if first["type"] != "step_begin":
         return Reply(failure=answered(first["error"]))
+    exchange.keeper = os.getpid()
     result = {"cols": first["cols"], "affected_row_count": 0, "last_insert_rowid": None}
     return Reply([result], rows=_rows(exchange, response, timeout), baton=head["baton"])
 

@@ -28,9 +28,9 @@ class Run:
     def note_loss(self, failure: Failure, wrote: bool) -> None:
         """If the work can still start over, nothing more of this run may commit."""
         untouched = not self.committed and not self.doubts
-        self._fenced |= untouched
         if untouched or wrote:
             self.loss = self.loss or failure
+        self._fenced |= untouched
 
     def may_start_over(self) -> bool:
         """Waits until the fate of all that the run has sent is known. Each call has a timeout."""
@@ -48,10 +48,9 @@ class Run:
 
     def refusal(self) -> Failure | None:
         """Returns why nothing more may be written in it."""
-        for run in _outwards(self):
-            if run._fenced and run.loss:
-                return replace(run.loss, message=f"this run of the work has been given up, after: {run.loss.message}", retryable=False)
-        return None
+        if not self._fenced or self.loss is None:
+            return self.outer and self.outer.refusal()
+        return replace(self.loss, message=f"this run of the work has been given up, after: {self.loss.message}", retryable=False)
 
 
 current_run: ContextVar[Run | None] = ContextVar("flotilla_run", default=None)
@@ -65,6 +64,8 @@ def _outwards(run: Run | None) -> Iterator[Run]:
 
 def commit_in(began_in: Run | None, name: object, send: Callable[[], Reply]) -> Reply:
     """Makes a call that may commit, unless its run has been given up. A later success under its name ends a doubt."""
+    if began_in is None and current_run.get() is None:
+        return send()
     runs = {*_outwards(began_in), *_outwards(current_run.get())}
     call, failure, stays_open = object(), None, False
     for run in runs:
