@@ -34,6 +34,15 @@ func countersSetBy(steps []step) (set counters) {
 	return set
 }
 
+// countersGiven returns those that the steps have set. An INSERT may have added no row.
+func countersGiven(steps []step, r *reply) counters {
+	set := countersSetBy(steps[:len(r.results)])
+	if set != 0 && r.cursor == nil && r.results[len(r.results)-1].LastInsertRowID == 0 {
+		set &^= lastRowID
+	}
+	return set
+}
+
 // checkCounters refuses steps that would read a counter which their stream lacks.
 func checkCounters(steps []step, lacking counters) *Error {
 	for _, s := range steps {

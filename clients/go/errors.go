@@ -41,6 +41,7 @@ type Error struct {
 	RequestID string
 
 	cause  error // of the network or the context; never an *Error, which would have another Outcome
+	keptIn *run  // whose open transaction has the rows of an OR FAIL
 	status int   // of HTTP, if the answer was no Hrana
 }
 

@@ -11,7 +11,7 @@ import (
 // once within 24 hours, whichever process repeats it. A key has 1 to 255 printable ASCII characters.
 //
 //   - BeginTx fails with [ErrKeyCommitted] if a transaction with the key has committed. One that changes
-//     no row leaves the key to the next, as GORM's Save needs, unless [Transact] has begun it.
+//     no row leaves the key to the next, as GORM's Save needs, until [Transact] or [Retry] returns.
 //   - A write outside a transaction, or a [Batch], gets the result of the first with the key. It
 //     gets [ErrKeyUsed] if its SQL or arguments differ, or after ten minutes.
 //   - Once a transaction of the context has committed, a further write fails with [ErrPartlyApplied], and so does each repeat.
@@ -33,6 +33,7 @@ type key struct {
 	holder      *transaction // that has it
 	sentTo      *database    // where a transaction has committed with it, or may have
 	committed   bool         // it has
+	unspentAt   *database    // where one has changed nothing, and left it free
 	byStatement bool         // a write outside a transaction has
 	failure     *Error       // why nothing more can be written under it
 	found       bool         // that is an earlier caller's commit
@@ -93,6 +94,26 @@ func (k *key) giveBack(tx *transaction, rolledBack bool) {
 		k.failure = k.refusal("the transaction that the key names has been rolled back, so no other write can have it; " +
 			"write with another context, or call WithKey anew to repeat the work")
 	}
+}
+
+// leaveUnspent follows a transaction that has changed nothing.
+func (k *key) leaveUnspent(d *database) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.holder, k.unspentAt = nil, d
+}
+
+// takeUnspent returns where that was, unless another write has had the key since. k may be nil.
+func (k *key) takeUnspent() (d *database) {
+	if k == nil {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.isFree() && !k.byStatement {
+		d, k.unspentAt = k.unspentAt, nil
+	}
+	return d
 }
 
 // whyNot returns why its transaction can no longer commit, or nil. k may be nil.

@@ -379,6 +379,13 @@ func TestTransactKnowsWhatItsFunctionHasEnded(t *testing.T) {
 		if _, err := end("y", (*sql.Tx).Rollback); !errors.Is(err, ErrNotApplied) || l.rows["ya"] != 0 {
 			t.Errorf("after its rollback: %v", err)
 		}
+		err := Transact(t.Context(), db, func(tx *sql.Tx) error {
+			_, err := tx.Exec("INSERT ?; COMMIT; BEGIN; INSERT ?", "first", "last")
+			return errors.Join(err, tx.Rollback()) // as database/sql does when a context ends
+		})
+		if !errors.Is(err, ErrPartlyApplied) || l.rows["first"] != 1 || l.rows["last"] != 0 {
+			t.Errorf("without its last part: %v", err)
+		}
 	})
 }
 

@@ -1,8 +1,8 @@
 package flotilla
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 )
@@ -16,9 +16,8 @@ type run struct {
 	sending       sync.WaitGroup // the calls under way that may commit
 
 	mu        sync.Mutex
-	inFlight  int
 	committed bool
-	concluded bool           // a COMMIT has succeeded, if only of a transaction that wrote nothing
+	concluded bool           // the COMMIT of its latest transaction has succeeded, even if that wrote nothing
 	doubts    map[any]*Error // by the write's key, or the transaction
 	loss      *Error         // of a transaction that might commit in another run
 	fenced    bool           // nothing more of it may commit
@@ -48,11 +47,11 @@ func (r *run) noteLoss(why *Error, wrote bool) {
 	}
 }
 
-func (r *run) noteConcluded() {
+func (r *run) noteConcluded(concluded bool) {
 	if r != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.concluded = true
+		r.concluded = concluded
 	}
 }
 
@@ -86,17 +85,29 @@ func (r *run) unfinished() *Error {
 	return r.loss.clone()
 }
 
-// outcome is that of work which has failed.
-func (r *run) outcome() error {
+// endWith gives an error the outcome of all the work. That stays true only if what the work has left running commits nothing.
+func (r *run) endWith(err error) {
+	errs := errorsIn(err)
+	if len(errs) == 0 {
+		return
+	}
+	r.mu.Lock()
+	r.fenced, r.loss = true, cmp.Or(r.loss, &Error{Outcome: ErrNotApplied, Code: errs[0].Code, Message: errs[0].Message})
+	r.mu.Unlock()
+	r.sending.Wait()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
-	case len(r.doubts) > 0 || r.inFlight > 0:
-		return ErrOutcomeUnknown
-	case r.committed:
-		return ErrPartlyApplied
+	for _, e := range errs {
+		switch {
+		case e.Outcome != ErrNotApplied && e.keptIn != r:
+		case len(r.doubts) > 0:
+			e.Outcome, e.Retryable = ErrOutcomeUnknown, false
+		case r.committed:
+			e.Outcome, e.Retryable = ErrPartlyApplied, false
+		default:
+			e.Outcome = ErrNotApplied
+		}
 	}
-	return ErrNotApplied
 }
 
 // refusal returns why nothing more may be written in it, or nil.
@@ -126,7 +137,6 @@ func (r *run) enter() *Error {
 	if why := r.ownRefusal(); why != nil {
 		return why
 	}
-	r.inFlight++
 	r.sending.Add(1)
 	return nil
 }
@@ -136,7 +146,6 @@ func (r *run) leave(name any, committed bool, err *Error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	defer r.sending.Done()
-	r.inFlight--
 	switch {
 	case err != nil && err.Outcome == ErrOutcomeUnknown:
 		if r.doubts == nil {
@@ -169,15 +178,17 @@ func commitIn(ctx context.Context, beganIn *run, name any, send func() (committe
 	return err
 }
 
-// correct makes an error that leaves some work, and those that a library has wrapped in it, speak for all of that work.
-func correct(err, outcome error) {
-	if e, ok := err.(*Error); ok && e.Outcome == ErrNotApplied && outcome != ErrNotApplied {
-		e.Outcome, e.Retryable = outcome, false
-	} else if joined, ok := err.(interface{ Unwrap() []error }); ok {
-		for _, inner := range joined.Unwrap() {
-			correct(inner, outcome)
+// errorsIn returns an error, and those that a library has wrapped in it.
+func errorsIn(err error) (found []*Error) {
+	switch e := err.(type) {
+	case *Error:
+		return []*Error{e}
+	case interface{ Unwrap() error }:
+		return errorsIn(e.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, inner := range e.Unwrap() {
+			found = append(found, errorsIn(inner)...)
 		}
-	} else if inner := errors.Unwrap(err); inner != nil {
-		correct(inner, outcome)
 	}
+	return found
 }

@@ -207,9 +207,10 @@ func (c *conn) runOnNewStream(ctx context.Context, r request) (*reply, *Error) {
 	settled := len(reply.results) >= len(settings)
 	reply.results = reply.results[min(len(settings), len(reply.results)):]
 	set := countersSetBy(steps[:len(reply.results)])
+	given := countersGiven(steps, reply)
 	c.noteResults(steps, reply)
 	if c.lacks |= set; settled && reply.autocommit && reply.baton != "" {
-		c.baton, c.unsettled, c.lacks = reply.baton, false, allCounters&^set
+		c.baton, c.unsettled, c.lacks = reply.baton, false, allCounters&^given
 	}
 	return reply, reply.err
 }
@@ -287,7 +288,7 @@ func initialStep(name string) step {
 
 // noteResults follows what steps have done to the stream, and takes the results of the client's own out of a reply.
 func (c *conn) noteResults(steps []step, r *reply) {
-	c.lacks &^= countersSetBy(steps[:len(r.results)])
+	c.lacks &^= countersGiven(steps, r)
 	kept := r.results[:0]
 	for i, result := range r.results {
 		if name := steps[i].readsSetting; name == "" {

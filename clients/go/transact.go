@@ -59,6 +59,23 @@ func Once(ctx context.Context, db *sql.DB, key string, fn func(*sql.Tx) error) (
 // all of fn. Without a deadline, Retry starts no run later than [DefaultTimeout] after the first has failed.
 func Retry(ctx context.Context, fn func(context.Context) error) error { return retry(ctx, false, fn) }
 
+// spendKey comes after work that has succeeded. If that has changed nothing, it is done too.
+func spendKey(ctx context.Context) error {
+	k, _ := keyOf(ctx) // a malformed one has had no transaction
+	d := k.takeUnspent()
+	if d == nil {
+		return nil
+	}
+	return retry(ctx, true, func(ctx context.Context) error {
+		c := &conn{database: d}
+		if err := c.begin(ctx, beginWrite); err != nil {
+			return err
+		}
+		_, err := c.commit(ctx, commit)
+		return err.orNil()
+	})
+}
+
 func retry(ctx context.Context, isTransaction bool, fn func(context.Context) error) error {
 	var firstFailure time.Time
 	_, bounded := ctx.Deadline()
@@ -69,14 +86,14 @@ func retry(ctx context.Context, isTransaction bool, fn func(context.Context) err
 			err = r.unfinished().orNil()
 		}
 		if err == nil {
-			return nil
+			return spendKey(ctx)
 		}
 		if failures == 1 {
 			firstFailure = time.Now()
 		}
 		outOfTime := !bounded && time.Since(firstFailure) > DefaultTimeout
 		if !r.mayStartOver() || outOfTime {
-			correct(err, r.outcome())
+			r.endWith(err)
 			return err
 		}
 		select {

@@ -71,6 +71,7 @@ func (c *conn) begin(ctx context.Context, opener step) *Error {
 		return err
 	}
 	tx := &transaction{opener: opener, run: runOf(ctx), values: context.WithoutCancel(ctx)}
+	tx.run.noteConcluded(false)
 	if onlyReads := strings.HasSuffix(strings.ToUpper(strings.TrimSpace(opener.sql)), "READONLY"); key == nil || onlyReads {
 		c.tx = tx
 		return nil
@@ -177,6 +178,8 @@ func (c *conn) runInside(ctx context.Context, steps []step) (*reply, *Error) {
 	}
 	if err != nil {
 		return nil, c.lose(tx, err)
+	} else if reply.err != nil && reply.err.Outcome == ErrPartlyApplied {
+		reply.err.keptIn = tx.run
 	}
 	return reply, reply.err
 }
@@ -241,14 +244,16 @@ func (c *conn) lose(tx *transaction, err *Error) *Error {
 func (c *conn) commit(ctx context.Context, ender step) (*reply, *Error) {
 	tx := c.tx
 	if tx.key != nil && tx.err == nil { // one that has changed nothing leaves the key to the next, for which an ORM may mean it
-		tx.wrote = tx.changed
+		if tx.wrote = tx.changed; !tx.changed {
+			tx.key.leaveUnspent(c.database)
+		}
 	}
 	switch asksAgain := tx.inDoubt && ender.verb == verbCommit; {
 	case asksAgain:
 	case tx.err != nil:
 		return nil, tx.err.clone()
 	case !tx.wrote && ender.verb == verbCommit:
-		tx.run.noteConcluded()
+		tx.run.noteConcluded(true)
 		return nil, c.rollback(ctx) // each of its reads has been confirmed, so it cannot fail any more
 	case tx.baton == "": // only a node can tell whether a RELEASE names the opener
 		if _, err := c.runInside(ctx, nil); err != nil {
@@ -268,7 +273,7 @@ func (c *conn) commit(ctx context.Context, ender step) (*reply, *Error) {
 		c.baton, c.unsettled = r.baton, false
 	}
 	c.tx = nil
-	tx.run.noteConcluded()
+	tx.run.noteConcluded(true)
 	return new(reply), nil
 }
 
@@ -310,7 +315,7 @@ func (c *conn) rollback(ctx context.Context) *Error {
 	case tx.inDoubt:
 		return tx.err.clone()
 	case tx.err == nil && tx.baton != "":
-		tx.key.giveBack(tx, tx.wrote)
+		tx.key.giveBack(tx, true)
 		answer := make(chan *reply, 1)
 		go func() { answer <- c.sendRollback(tx.values, tx.baton) }()
 		select {

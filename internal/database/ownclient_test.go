@@ -55,6 +55,8 @@ func TestOurOwnClientReadsNoCounterThatItsStreamLacks(t *testing.T) {
 	}
 	h.ownClient().expect("0 ok 1 ok 2 ok", "SELECT total_changes()", entry, "SELECT * FROM last", line, "SELECT entry FROM lines", closeStream)
 
+	h.ownClient().expect("ok SQLITE_MISUSE ok", "INSERT OR IGNORE INTO t VALUES (1)", line, closeStream)
+
 	c := h.ownClient()
 	c.expect("ok", entry)
 	for _, step := range []struct{ lacks, want string }{{"1", "1 SQLITE_MISUSE"}, {"3", "SQLITE_MISUSE SQLITE_MISUSE"}} {

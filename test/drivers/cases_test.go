@@ -51,6 +51,35 @@ var clientCases = map[string]clientCase{
 		program:  []op{plainTx(statement("INSERT OR FAIL INTO t VALUES ('a'), (NULL)")), plainTx(statement("INSERT INTO t VALUES ('a'), (NULL)"))},
 		outcomes: "partly_applied not_applied",
 	},
+	"OR FAIL is not applied once its work has been rolled back": {
+		program:  []op{transact(statement("INSERT OR FAIL INTO t VALUES ('a'), (NULL)"))},
+		outcomes: "not_applied",
+	},
+	"an INSERT that adds no row sets no counter": {
+		schema: []string{"CREATE TABLE u (v UNIQUE)"},
+		program: []op{
+			withKey("k", statement("INSERT INTO u VALUES (1)")), withKey("l", statement("UPDATE u SET v = 1")),
+			batch("INSERT OR IGNORE INTO u VALUES (1)", "INSERT INTO t VALUES (last_insert_rowid())"),
+			transact(statement("INSERT OR IGNORE INTO u VALUES (1)"), statement("INSERT INTO t VALUES (last_insert_rowid())")),
+		},
+		outcomes: "ok ok not_applied not_applied",
+	},
+	"the record of a failed check does not spend the key": {
+		program: []op{
+			once("k", try(plainTx(statement(allOfT), fail)), plainTx(insert("note"))),
+			once("k", try(plainTx(try(statement("INSERT OR ROLLBACK INTO t VALUES (NULL)")), insert("a"))), plainTx(insert("note"))),
+			once("k", plainTx(insert("a"))),
+		},
+		outcomes: "not_applied not_applied ok", stored: "a",
+	},
+	"an ORM's work that changes nothing is done too": {
+		program:  []op{once("k", plainTx(statement("DELETE FROM t"))), insert("a"), once("k", plainTx(statement("DELETE FROM t")))},
+		outcomes: "ok ok done_before", stored: "a",
+	},
+	"work that is not applied leaves nothing running that commits": {
+		program:  []op{retry(later(plainTx(insert("a"))), badRow), retry(later(plainTx(insert("b"))), fail)},
+		outcomes: "not_applied failed", stored: "b",
+	},
 	"no action follows an OFF that has had no effect": {
 		schema: family,
 		program: []op{
@@ -117,7 +146,7 @@ var clientCases = map[string]clientCase{
 		outcomes: "failed ok", stored: "a",
 	},
 	"a transaction that is open cannot take a key": {
-		program:  []op{plainTx(statement(allOfT), withKey("k", insert("a"))), plainTx(try(withKey("k", statement(allOfT))), insert("b"))},
+		program:  []op{plainTx(statement(allOfT), withKey("k", insert("a"))), plainTx(withKey("k", statement(allOfT)), insert("b"))},
 		outcomes: "not_applied ok", stored: "b",
 	},
 	"a key outlasts the loss of its transaction": {

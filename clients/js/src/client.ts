@@ -5,7 +5,7 @@ import { call, type Database } from "./call.js";
 import { follow, type Commit } from "./changes.js";
 import { clusterAt } from "./cluster.js";
 import { addressOf, checkOptions, DEFAULT_TIMEOUT, type Config } from "./config.js";
-import { currentKey } from "./context.js";
+import { currentKey, noteUseOfKey } from "./context.js";
 import type { Cursor } from "./cursor.js";
 import { FlotillaError, NO_ANSWER, refusal } from "./errors.js";
 import { awaitsTransaction } from "./key.js";
@@ -134,6 +134,7 @@ export class Client implements LibsqlClient {
 
   #checkOpen(): void {
     if (this.closed) throw refusal("CLIENT_CLOSED", "the client is closed");
+    noteUseOfKey();
   }
 
   async #batch(statements: Statement[], mode: TransactionMode, keysOff: boolean): Promise<ResultSet[]> {
@@ -168,7 +169,8 @@ export class Client implements LibsqlClient {
     if (steps.some(mayWrite)) [request.kind, request.key] = [kinds.write, randomUUID()];
     const reply = await (writes ? this.#write(request) : this.#call(request));
     reply.results.splice(0, before.length);
-    if (own !== steps) reply.results = this.#settings.note(own, reply.results);
+    const isUndone = reply.failure?.outcome === "not_applied" && steps[0]!.verb === "begin"; // and so may not have come to its OFF
+    if (own !== steps) reply.results = (isUndone ? new Settings() : this.#settings).note(own, reply.results);
     return reply;
   }
 

@@ -23,6 +23,11 @@ export function currentKey(): Key | undefined {
   return key?.finished ? undefined : key;
 }
 
+export function noteUseOfKey(): void {
+  const key = currentKey();
+  if (key !== undefined) key.used = true;
+}
+
 /** An ORM's query may start only when it is awaited, which must be within the context. */
 export const within = <T>(scope: Scope, work: () => PromiseLike<T>): Promise<T> =>
   context.run({ ...context.getStore(), bound: false, ...scope }, async () => await work());

@@ -66,9 +66,10 @@ export class FlotillaError extends LibsqlBatchError {
   }
 }
 
-/** Gives an error that is "not_applied" the outcome of the work that it ends. */
+/** Makes an error speak for more than its own call. */
 export function amend(error: FlotillaError, outcome: Outcome): void {
-  Object.assign(error, { outcome, retryable: false, message: error.message + consequences[outcome] });
+  const message = error.message.replace(consequences[error.outcome], "") + consequences[outcome];
+  Object.assign(error, { outcome, retryable: false, message });
 }
 
 /** Returns an error that the client has found by itself, before it sent anything. */

@@ -16,6 +16,8 @@ const AFTER_END = "the work that the key names has ended unfinished, so what it 
 const PARTLY = "an earlier call has committed with this key, and was refused a second write. Look in the database, and use a new key";
 
 export class Key {
+  /** Its work has reached a database within its context. */
+  used = false;
   committed = false;
   /** Where it has committed, or may have. */
   sentTo: Database | undefined;

@@ -9,6 +9,8 @@ import { hasPrisma } from "./prisma.js";
 import { correct, Run } from "./run.js";
 import { Transaction } from "./transaction.js";
 
+const ELSEWHERE = "What a queue, or Prisma without bindPrisma(), writes for it has no key, and a repeat would write that again";
+
 /**
  * Runs work that has a transaction, such as an ORM's, and runs it again if that was lost, even if the work has caught the
  * error. It does not if anything in the work may have committed. So that should change nothing outside the database.
@@ -27,7 +29,7 @@ export async function retry<T>(work: () => PromiseLike<T>, timeout = DEFAULT_TIM
     } catch (error) {
       deadline ??= performance.now() + timeout;
       if (!(await run.mayStartOver()) || performance.now() > deadline) {
-        correct(error, run.outcome);
+        await run.endWith(error);
         throw error;
       }
     } finally {
@@ -55,6 +57,10 @@ async function under<T>(key: Key, work: () => PromiseLike<T>): Promise<T> {
   await key.end(true);
   const { failure } = key; // which the work may have caught
   if (failure?.outcome === "partly_applied" || failure?.outcome === "unknown") throw new FlotillaError(failure);
+  if (!key.ofOnce && !key.used) {
+    const message = `the work of withKey() has made no call. ${ELSEWHERE}`;
+    throw new FlotillaError({ code: "SQLITE_MISUSE", message, outcome: "unknown", retryable: false, key: key.text });
+  }
   return result;
 }
 
@@ -62,6 +68,7 @@ async function under<T>(key: Key, work: () => PromiseLike<T>): Promise<T> {
  * Names the one write, batch or transaction of some work, which is then applied at most once within 24 hours,
  * whichever process repeats it. A write or a batch gets the result of the first, or the outcome "key_used" if its
  * SQL or arguments differ, or after ten minutes. A transaction gets "key_committed", and must begin within the work.
+ * Work that makes no call fails, since its write may have left its context.
  */
 export async function withKey<T>(key: string, work: () => PromiseLike<T>): Promise<T> {
   return under(new Key(key, false), work);
@@ -85,6 +92,6 @@ export async function once(name: string, work: () => PromiseLike<unknown>): Prom
   }
   if (key.committed || key.failure?.outcome === "key_committed") return key.committed;
   if (key.failure?.outcome === "key_used") throw new FlotillaError(key.failure);
-  const message = "the work of once() has returned before it had committed anything";
-  throw new FlotillaError({ code: "SQLITE_MISUSE", message, outcome: "unknown", retryable: false, key: name }); // it may have left its context
+  const message = `the work of once() has returned before it had committed anything. ${ELSEWHERE}`;
+  throw new FlotillaError({ code: "SQLITE_MISUSE", message, outcome: "unknown", retryable: false, key: name });
 }

@@ -15,6 +15,8 @@ export class Run {
   #fenced = false;
   /** A write that is not on its record may have been its own: see prisma.ts. */
   hasGaps = false;
+  /** The errors of OR FAIL, whose rows are only in an open transaction. */
+  readonly keptRows = new Set<FlotillaError>();
 
   constructor(readonly outer: Run | undefined) {}
 
@@ -39,10 +41,16 @@ export class Run {
     return this.#doubts.values().next().value ?? this.#loss;
   }
 
-  /** Of work that has failed. */
-  get outcome(): Outcome {
-    if (this.#doubts.size > 0 || this.#sending.size > 0) return "unknown";
-    return this.#committed ? "partly_applied" : this.hasGaps ? "unknown" : "not_applied";
+  /** Gives an error the outcome of all the work. That stays true only if what the work has left running commits nothing. */
+  async endWith(error: unknown): Promise<void> {
+    const errors = errorsIn(error);
+    if (errors[0] === undefined) return;
+    this.#loss ??= { code: errors[0].code, message: errors[0].message, outcome: "not_applied", retryable: false };
+    this.#fenced = true;
+    await Promise.all(this.#sending);
+    for (const e of errors) if (this.keptRows.has(e)) amend(e, "not_applied");
+    if (this.#doubts.size > 0) correct(error, "unknown");
+    else correct(error, this.#committed ? "partly_applied" : this.hasGaps ? "unknown" : "not_applied");
   }
 
   /** Why nothing more may be written in it. */
@@ -79,11 +87,14 @@ export class Run {
   }
 }
 
-/** Makes an error that leaves some work, and those that a library has wrapped in it, speak for all of that work. */
+/** Returns an error, and those that a library has wrapped in it. */
+function errorsIn(error: unknown): FlotillaError[] {
+  const seen = new Set<Error>();
+  for (let e = error; e instanceof Error && !seen.has(e); e = e.cause) seen.add(e);
+  return [...seen].filter((e) => e instanceof FlotillaError);
+}
+
+/** Makes an error speak for work that has committed something, or may have. */
 export function correct(error: unknown, outcome: Outcome): void {
-  const seen = new Set<unknown>();
-  for (let e = error; outcome !== "not_applied" && e instanceof Error && !seen.has(e); e = e.cause) {
-    seen.add(e);
-    if (e instanceof FlotillaError && e.outcome === "not_applied") amend(e, outcome);
-  }
+  for (const e of errorsIn(error)) if (e.outcome === "not_applied" && outcome !== "not_applied") amend(e, outcome);
 }

@@ -6,6 +6,8 @@ import { resultSet, type WireResult } from "./values.js";
 export class Settings {
   /** Those that the application has changed, as a node has read them back. */
   readonly #values = new Map<string, number>();
+  /** Likewise, with those that it has turned back. */
+  #touched: Map<string, number> | undefined;
 
   /** Returns the steps that give them to a new stream. They are the same in every process that has the same settings. */
   steps(keysOff = false): Step[] {
@@ -23,11 +25,20 @@ export class Settings {
     return results.filter((result, i) => {
       const name = steps[i - 1]?.setting;
       if (name === undefined) return true;
-      const value = Number(resultSet(result, { intMode: "number" }).rows[0]?.[0]);
-      if (value === initialSettings.get(name)) this.#values.delete(name);
-      else this.#values.set(name, value);
+      this.#set(name, Number(resultSet(result, { intMode: "number" }).rows[0]?.[0]));
       return false;
     });
+  }
+
+  /** Takes those that a transaction has left, once it has committed. */
+  adopt(other: Settings): void {
+    for (const [name, value] of other.#touched ?? []) this.#set(name, value);
+  }
+
+  #set(name: string, value: number): void {
+    (this.#touched ??= new Map()).set(name, value);
+    if (value === initialSettings.get(name)) this.#values.delete(name);
+    else this.#values.set(name, value);
   }
 
   clear(): void {

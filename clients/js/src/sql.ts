@@ -5,7 +5,7 @@ import { refusal } from "./errors.js";
 export type Verb = "read" | "write" | "pragma" | "begin" | "commit" | "rollback" | "savepoint";
 
 // The counters that SQLite keeps for a connection, as bits.
-const LAST_ROWID = 1;
+export const LAST_ROWID = 1;
 const CHANGES = 2;
 export const ALL_COUNTERS = LAST_ROWID | CHANGES;
 

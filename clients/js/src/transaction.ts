@@ -1,12 +1,12 @@
 import type { InStatement, ResultSet, Transaction as LibsqlTransaction } from "@libsql/client";
 import { call, type Database } from "./call.js";
-import { context, currentKey, currentRun } from "./context.js";
+import { context, currentKey, currentRun, noteUseOfKey } from "./context.js";
 import { FlotillaError, refusal, type Failure } from "./errors.js";
 import type { Key } from "./key.js";
 import { kinds, needsCursor, stepOf, withoutRows, type Reply, type Statement, type Step } from "./request.js";
 import { Run } from "./run.js";
 import { exceptForeignKeys, Settings } from "./settings.js";
-import { ALL_COUNTERS, beginsOrEnds, checkCounters, isWrite, mayWrite, split } from "./sql.js";
+import { ALL_COUNTERS, beginsOrEnds, checkCounters, isWrite, LAST_ROWID, mayWrite, split } from "./sql.js";
 import { resultSet, type Decoding, type WireResult } from "./values.js";
 
 // As long as a node lets an idle transaction keep a writer waiting.
@@ -14,6 +14,7 @@ const ROLLBACK_TIMEOUT = 5000;
 
 const BEGIN_WRITE = stepOf("BEGIN IMMEDIATE");
 const BEGIN_READ = stepOf("BEGIN TRANSACTION READONLY");
+const BEGIN_DEFERRED = stepOf("BEGIN");
 const [MARK, UNDO, UNMARK] = ["SAVEPOINT", "ROLLBACK TO", "RELEASE"].map((verb) => stepOf(`${verb} flotilla_call`)) as [Step, Step, Step];
 const BEGAN_WITHOUT_KEY: Failure = {
   code: "SQLITE_MISUSE", outcome: "not_applied", retryable: false,
@@ -28,9 +29,11 @@ export class Transaction implements LibsqlTransaction {
   readonly #database: Database;
   readonly #decoding: Decoding;
   readonly #settings: Settings;
+  /** The client's other callers get these only if it commits. */
+  readonly #ownSettings = new Settings();
   readonly #run = currentRun();
   #key: Key | undefined;
-  /** The key that it began under and could not have, so that it may only read. */
+  /** The key that it began under and could not have, so that it may only read until that is finished. */
   #deniedKey: Key | undefined;
   /** Its BEGIN, while that waits to travel with the first statement. */
   #opener: Step | undefined;
@@ -61,7 +64,7 @@ export class Transaction implements LibsqlTransaction {
     }
     const key = opener.sql === BEGIN_READ.sql ? undefined : currentKey();
     if (key?.isFree) await tx.#beginWith(key);
-    else if (key !== undefined) [tx.#opener, tx.#deniedKey] = [BEGIN_READ, key]; // as when an ORM reads back what it has committed
+    else if (key !== undefined) [tx.#opener, tx.#deniedKey] = [BEGIN_DEFERRED, key]; // as when an ORM reads back what it has committed
     return tx;
   }
 
@@ -115,9 +118,15 @@ export class Transaction implements LibsqlTransaction {
   }
 
   #inTurn<T>(work: () => Promise<T>): Promise<T> {
+    if (!this.#mayBeStrangers) noteUseOfKey();
     const done = this.#queue.then(work);
     this.#queue = done.catch(() => undefined);
     return done;
+  }
+
+  /** The present context may be another caller's: see prisma.ts. */
+  get #mayBeStrangers(): boolean {
+    return this.#decoding.ofPrisma === true && !context.getStore()?.bound;
   }
 
   #checkOpen(index = -1): void {
@@ -138,7 +147,11 @@ export class Transaction implements LibsqlTransaction {
     if (end >= 0 && !steps[end]!.isBare) await this.#checkSyntax(steps[end]!, isBatch ? end : -1);
     const body = end < 0 ? steps : steps.slice(0, end);
     const { results, failure } = body.length > 0 ? await this.#runWhole(body, isBatch) : { results: [] as WireResult[], failure: undefined };
-    if (failure !== undefined) throw new FlotillaError(failure, isBatch ? results.length : -1);
+    if (failure !== undefined) {
+      const error = new FlotillaError(failure, isBatch ? results.length : -1);
+      if (failure.outcome === "partly_applied") this.#run?.keptRows.add(error);
+      throw error;
+    }
     if (end < 0) return results;
     await (steps[end]!.verb === "commit" ? this.#commit() : this.#rollBack());
     if (end < steps.length - 1) this.#checkOpen(isBatch ? end + 1 : -1);
@@ -162,10 +175,9 @@ export class Transaction implements LibsqlTransaction {
 
   /** Returns why its run or the caller's key allows no write, if that is so. */
   #whyNotWrite(): Failure | Promise<Failure> | undefined {
-    const mayBeStrangers = this.#decoding.ofPrisma && !context.getStore()?.bound; // see prisma.ts
-    const given = mayBeStrangers ? undefined : currentKey();
+    const given = this.#mayBeStrangers ? undefined : currentKey();
     const isForeign = given !== undefined && given.text !== this.#key?.text;
-    const denied = this.#deniedKey ?? (isForeign && given.sentTo !== undefined ? given : undefined);
+    const denied = (this.#deniedKey?.finished ? undefined : this.#deniedKey) ?? (isForeign && given.sentTo !== undefined ? given : undefined);
     return this.#run?.refusal ?? denied?.refuseWrite() ?? this.#key?.failure ?? (isForeign ? BEGAN_WITHOUT_KEY : undefined);
   }
 
@@ -181,9 +193,10 @@ export class Transaction implements LibsqlTransaction {
     const reply = await this.#advance(isMarked ? [MARK, ...steps, UNMARK] : steps);
     const ran = "outcome" in reply ? reply.ran : reply.results;
     const own = isMarked ? ran.slice(1, steps.length + 1) : ran;
-    const results = this.#settings.note(steps, own);
+    const results = this.#ownSettings.note(steps, own);
     if ("outcome" in reply) throw this.#lose(reply, isBatch && reply.code.startsWith("SQL") ? results.length : -1);
     this.#counters = checkCounters(given.slice(0, results.length), this.#counters);
+    if (own.at(-1)?.last_insert_rowid === "0") this.#counters &= ~LAST_ROWID; // no INSERT has added a row
     this.#changed ||= this.#wrote && (reply.failure !== undefined || results.some((result, i) => mayHaveChanged(given[i]!, result)));
     reply.results = results;
     if (reply.failure === undefined || !mayBeHalved) return reply;
@@ -237,9 +250,13 @@ export class Transaction implements LibsqlTransaction {
     this.#checkOpen();
     if (this.#key !== undefined && !this.#changed) { // an ORM may go on to the transaction that the key is meant for
       [this.#key.unspentAt, this.#wrote] = [this.#database, false];
+      this.#key.giveBack(this);
     }
     this.#committed = !this.#wrote; // each of its reads has been confirmed, so it cannot fail any more
-    if (this.#committed) return this.#rollBack();
+    if (this.#committed) {
+      this.#settings.adopt(this.#ownSettings);
+      return this.#rollBack();
+    }
     const refused = this.#whyNotWrite();
     if (refused) throw this.#lose(await refused);
     this.#closed = true;
@@ -250,6 +267,7 @@ export class Transaction implements LibsqlTransaction {
     const { failure } = await (this.#key?.commit(this.#database, this.#run, send) ?? Run.commit(this.#run, this, send));
     this.#committed = failure === undefined;
     if (failure !== undefined) throw this.#lose(failure);
+    this.#settings.adopt(this.#ownSettings);
   }
 
   /** The ROLLBACK only frees the lock sooner, so nobody waits for it. */
@@ -257,7 +275,8 @@ export class Transaction implements LibsqlTransaction {
     const message = cause.retryable ? `the transaction is lost, and may be started over: ${cause.message}` : cause.message;
     [this.#closed, this.#failure] = [true, { ...cause, message, key: this.#key?.text ?? cause.key }];
     if (cause.retryable) this.#run?.noteLoss(this.#failure, this.#wrote);
-    if (!cause.code.startsWith("SQLITE_")) this.#key?.giveBack(this); // the work itself has not failed
+    const workHasFailed = this.#opener === undefined && (cause.code.startsWith("SQLITE_") || cause.code === "TRANSACTION_CLOSED");
+    if (!workHasFailed) this.#key?.giveBack(this);
     if (cause.outcome === "unknown" && this.#deniedKey === undefined) this.#baton = undefined;
     void this.#letGo();
     return new FlotillaError(this.#failure, index);
@@ -273,7 +292,7 @@ export class Transaction implements LibsqlTransaction {
   async #letGo(): Promise<void> {
     const baton = this.#opener === undefined ? this.#baton : undefined;
     this.#baton = undefined;
-    this.#key?.giveBack(this, this.#wrote);
+    this.#key?.giveBack(this, true);
     if (baton === undefined) return;
     await call({ ...this.#database, timeout: ROLLBACK_TIMEOUT }, { kind: kinds.rollback, baton, steps: [stepOf("ROLLBACK")] });
   }

@@ -11,7 +11,7 @@ from ._changes import Commit, follow
 from ._cluster import cluster_at
 from ._cursor import Cursor, RowFactory
 from ._errors import Error, Failure, InterfaceError, Outcome, ProgrammingError
-from ._key import awaits_transaction
+from ._key import awaits_transaction, current_key
 from ._request import BEGIN_READ, BEGIN_WRITE, COMMIT_STEP, Result, Step
 from ._retry import DEFAULT_TIMEOUT, retry
 from ._run import correct
@@ -23,6 +23,7 @@ T = TypeVar("T")
 IsolationLevel = Literal["", "DEFERRED", "IMMEDIATE", "EXCLUSIVE"] | None
 
 _NO_ROWS = ',"want_rows":false'
+_UNDONE = Failure("SQLITE_MISUSE", "the work of transact() is one transaction, so its rollback has also undone all that came before; use a savepoint")
 _CALL_SIZE = 1 << 20  # of what executemany() sends at once; a node takes 32 MiB
 
 
@@ -63,12 +64,15 @@ class Session:
         self.stream = Stream(database)
         self.level: IsolationLevel = ""
         self.closed = False
+        self.writes_late = False  # a library may hold its writes back, so a read does not show that work has used its key
         self._in_transact = False  # whose work is one transaction, which commits only as that returns
         self._commit_waits = False  # the work has asked for that
 
     def open(self) -> Stream:
         if self.closed:
             raise ProgrammingError("the connection is closed")
+        if not self.writes_late and (key := current_key()):
+            key.used = True
         return self.stream
 
     def execute(self, sql: str, parameters: Parameters) -> tuple[Statement | None, Result | None, Iterator[WireRow] | None]:
@@ -128,17 +132,16 @@ class Session:
         else:
             stream.commit()
 
-    def rollback(self) -> None:
-        """The work of `transact` goes on in a new transaction, unless that would drop what it takes to be committed."""
+    def rollback(self, of_block: bool = False) -> None:
+        """In the work of `transact` this undoes all of that, which can then write no more. It fails, too, unless it has meant that."""
         tx = self.stream.transaction
         if not self._in_transact or tx is None:
             self.stream.rollback()
-        elif self._commit_waits or tx.failure:
-            message = "the work of transact() is one transaction, so this has also undone what came before its commit()"
-            tx.failure = tx.failure or self.stream.lose(tx, Failure("SQLITE_MISUSE", message))
+        elif of_block or self._commit_waits or tx.failure:
+            tx.failure = tx.failure or self.stream.lose(tx, _UNDONE)
         else:
             self.stream.rollback()
-            self.stream.begin(BEGIN_WRITE)
+            self.stream.begin_to_read(_UNDONE)
 
     def transact(self, work: Callable[[], T]) -> T:
         self.open().begin(BEGIN_WRITE)
@@ -287,7 +290,7 @@ class Connection:
     def __exit__(self, error: type[BaseException] | None, *_: object) -> None:
         """Commits, or rolls back after an error. As in sqlite3, it does not close."""
         if error is not None:
-            return self._session.rollback()
+            return self._session.rollback(of_block=True)
         try:
             self.commit()
         except BaseException:

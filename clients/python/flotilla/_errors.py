@@ -34,6 +34,14 @@ class Error(Exception):
     """That of the write or the transaction, if it had one."""
     request_id: str | None = None
     """Set if the node that gave the cause has a line about the call in its log."""
+    kept_in: object = None
+    """The run whose open transaction has the rows of an OR FAIL. It is not for applications."""
+
+    def amend(self, outcome: Outcome) -> None:
+        """Makes it speak for more than its own call. It is not for applications."""
+        text = str(self).removesuffix(f"; {self.outcome.value}")
+        self.outcome, self.retryable = outcome, False
+        self.args = (text if outcome is Outcome.NOT_APPLIED else f"{text}; {outcome.value}",)
 
 
 class InterfaceError(Error):

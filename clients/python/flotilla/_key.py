@@ -5,6 +5,7 @@ so that no repeat takes the first commit for the whole.
 """
 
 import hashlib
+import sys
 from contextvars import ContextVar
 from dataclasses import replace
 
@@ -28,31 +29,47 @@ class Key:
         if not 0 < len(text) <= 255 or not fits_header(text):
             raise ProgrammingError("a key must have 1 to 255 printable ASCII characters, and no space at either end")
         self.text, self.of_once, self.outer = text, of_once, current_key()
-        self.used = False  # a write or a transaction has asked for it
+        self.used = False  # its work has reached a database within its context
         self.committed = False
         self.sent_to: Database | None = None  # where it has committed, or may have
         self.unspent_at: Database | None = None  # where a transaction with it has changed nothing, and left it free
         self.failure: Failure | None = None  # why nothing more can be written under it
         self.finished = False  # what its work has left running is other work
-        self._holder: object | None = None  # the write or the transaction that has it
+        self.holder: object | None = None  # the write or the transaction that has it
+        self._idle_calls = 0  # the writes outside a transaction that have changed no row
+        self._handled = sys.exc_info()[1]  # by whoever began its work
         self._holders_run: Run | None = None
 
     def is_free(self) -> bool:
-        is_held = self._holder is not None and not (self._holders_run and self._holders_run.refusal())
+        is_held = self.holder is not None and not (self._holders_run and self._holders_run.refusal())
         follows_commit = self.committed or self.outer is not None and self.outer.committed
         in_doubt = self.of_once and self.sent_to is not None  # with_key may repeat its write, which the node then compares
         return not (is_held or follows_commit or in_doubt or self.failure)
 
     def take(self, holder: object) -> None:
-        self._holder, self._holders_run = holder, current_run.get()
+        self.holder, self._holders_run = holder, current_run.get()
         self.used = True
 
     def give_back(self, holder: object, rolled_back: bool = False) -> None:
         """After a rollback, the next write may well be a record of that failure, which a repeat would take for the work."""
-        if self._holder is holder:
-            self._holder = None
+        if self.holder is holder:
+            self.holder = None
             if rolled_back and not (self._holders_run and self._holders_run.refusal()):
                 self._fail(_AFTER_ROLLBACK)
+
+    def is_failing(self) -> bool:
+        """Reports whether an exception of its work is under way."""
+        return sys.exc_info()[1] not in (None, self._handled)
+
+    def for_call(self) -> str:
+        """Returns what a write outside a transaction is sent with."""
+        return f"{self._idle_calls}-{self._digest()}" if self._idle_calls else self.text
+
+    def pass_over_call(self) -> None:
+        """Follows such a write that has changed no row, as the UPDATE with which Django's save() begins. A repeat gets
+        its recorded result, and so comes to the same next write."""
+        self.committed, self.sent_to = False, None
+        self._idle_calls += 1
 
     def note_commit(self, failure: Failure | None, sent_before: Database | None) -> None:
         """Follows the call for which sent_to was set."""
@@ -90,7 +107,7 @@ class Key:
     def end(self, returned: bool) -> None:
         """Comes as its block is left. A transaction that is still open may go on only if the block has returned."""
         self.finished = self.committed and not self.failure
-        goes_on = returned and not self.of_once and self._holder is not None
+        goes_on = returned and not self.of_once and self.holder is not None
         if not self.finished and not goes_on:
             self._fail(_AFTER_END)
 
@@ -100,7 +117,10 @@ class Key:
 
     def _partly(self) -> str:
         """Is the same in all clients."""
-        return "partly-" + hashlib.sha256(self.text.encode()).hexdigest()
+        return f"partly-{self._digest()}"
+
+    def _digest(self) -> str:
+        return hashlib.sha256(self.text.encode()).hexdigest()
 
 
 key_in_context: ContextVar[Key | None] = ContextVar("flotilla_key", default=None)

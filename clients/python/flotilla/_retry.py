@@ -10,7 +10,7 @@ from ._errors import Failure, Outcome
 from ._key import Key, key_in_context
 from ._request import BEGIN_WRITE
 from ._run import Run, correct, current_run
-from ._stream import Stream
+from ._stream import Stream, Transaction
 
 # It outlasts a call that waits for the write lock and then uses all of its time, and is well within the life of a key's result.
 DEFAULT_TIMEOUT = 60.0
@@ -39,7 +39,7 @@ def retry(work: Callable[[], T], timeout: float = DEFAULT_TIMEOUT) -> T:
         except Exception as e:
             deadline = deadline or monotonic() + timeout
             if not run.may_start_over() or monotonic() > deadline:
-                correct(e, run.outcome())
+                run.end_with(e)
                 raise
         finally:
             current_run.reset(outer)
@@ -49,7 +49,9 @@ def retry(work: Callable[[], T], timeout: float = DEFAULT_TIMEOUT) -> T:
 
 def _spend(key: Key) -> None:
     """Work that has changed nothing is done too."""
-    if key.unspent_at and key.is_free():
+    if key.unspent_at and isinstance(tx := key.holder, Transaction) and not tx.wrote and not tx.failure:  # a later read has begun it
+        tx.stream.commit(even_if_unchanged=True)
+    elif key.unspent_at and key.is_free():
         stream = Stream(key.unspent_at)
         stream.begin(BEGIN_WRITE)
         stream.commit(even_if_unchanged=True)
@@ -80,7 +82,7 @@ def with_key(key: str) -> contextlib.AbstractContextManager[None]:
 
     A repeated write or batch gets the result of the first, or the outcome KEY_USED if its SQL or arguments differ, or
     after ten minutes. A repeated transaction gets KEY_COMMITTED. A transaction must begin within the block,
-    and a block that writes nothing fails, since its write may be still to come.
+    and a block fails if its write may be still to come: if it has made no call, or has only read through SQLAlchemy.
     """
     return _under(Key(key, of_once=False))
 

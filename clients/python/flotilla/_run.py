@@ -33,18 +33,30 @@ class Run:
         self._fenced |= untouched
 
     def may_start_over(self) -> bool:
-        """Waits until the fate of all that the run has sent is known. Each call has a timeout."""
-        while self._fenced and self.sending:
-            sleep(0.01)
+        if self._fenced:
+            self._await_calls()
         return self._fenced and not self.committed and not self.doubts
+
+    def end_with(self, error: BaseException) -> None:
+        """Gives an error the outcome of all the work. That stays true only if what the work has left running commits nothing."""
+        errors = list(_errors_in(error))
+        if errors:
+            self.loss = self.loss or Failure(errors[0].code, str(errors[0]))
+            self._fenced = True
+            self._await_calls()
+        for e in errors:
+            if e.kept_in is self:
+                e.amend(Outcome.NOT_APPLIED)
+        correct(error, Outcome.UNKNOWN if self.doubts else Outcome.PARTLY_APPLIED if self.committed else Outcome.NOT_APPLIED)
+
+    def _await_calls(self) -> None:
+        """Each has a timeout."""
+        while self.sending:
+            sleep(0.01)
 
     def unfinished(self) -> Failure | None:
         """Returns why work that has returned normally is not done."""
         return next(iter(self.doubts.values()), self.loss)
-
-    def outcome(self) -> Outcome:
-        """Of work that has failed."""
-        return Outcome.UNKNOWN if self.doubts or self.sending else Outcome.PARTLY_APPLIED if self.committed else Outcome.NOT_APPLIED
 
     def refusal(self) -> Failure | None:
         """Returns why nothing more may be written in it."""
@@ -88,12 +100,19 @@ def commit_in(began_in: Run | None, name: object, send: Callable[[], Reply]) -> 
             run.sending.discard(call)
 
 
-def correct(error: BaseException, outcome: Outcome) -> None:
-    """Makes an error that leaves some work, and those that a library has wrapped in it, speak for all of that work."""
+def _errors_in(error: BaseException) -> Iterator[Error]:
+    """Yields it, and those that a library has wrapped in it."""
     seen: set[int] = set()
     cause: BaseException | None = error
-    while cause and id(cause) not in seen and outcome is not Outcome.NOT_APPLIED:
+    while cause and id(cause) not in seen:
         seen.add(id(cause))
-        if isinstance(cause, Error) and cause.outcome is Outcome.NOT_APPLIED:
-            cause.outcome, cause.retryable, cause.args = outcome, False, (f"{cause}; {outcome.value}",)
+        if isinstance(cause, Error):
+            yield cause
         cause = cause.__cause__ or cause.__context__
+
+
+def correct(error: BaseException, outcome: Outcome) -> None:
+    """Makes an error speak for work that has committed something, or may have."""
+    for e in _errors_in(error):
+        if e.outcome is Outcome.NOT_APPLIED and outcome is not Outcome.NOT_APPLIED:
+            e.amend(outcome)

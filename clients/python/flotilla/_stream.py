@@ -13,8 +13,9 @@ from ._errors import NO_ANSWER, Error, Failure, Outcome, ProgrammingError
 from ._key import Key, awaits_transaction, current_key
 from ._request import BEGIN_READ, BEGIN_WRITE, COMMIT_STEP, Reply, Request, Result, Step, needs_cursor
 from ._run import INTERRUPTED, Run, commit_in, current_run
-from ._sql import ALL_COUNTERS, INITIAL_SETTINGS, Statement, Verb, check_counters
+from ._sql import ALL_COUNTERS, INITIAL_SETTINGS, LAST_ROWID, Statement, Verb, check_counters
 
+_BEGIN_DEFERRED = Step(Statement("BEGIN", Verb.BEGIN))
 _ROLLBACK = Step(Statement("ROLLBACK", Verb.ROLLBACK))
 _MARK, _UNDO, _UNMARK = (Step(Statement(f"{verb} flotilla_call", Verb.SAVEPOINT)) for verb in ("SAVEPOINT", "ROLLBACK TO", "RELEASE"))
 
@@ -27,10 +28,12 @@ class Transaction:
     """A node cannot know of a step that never reached it, and would commit the rest. So once a step has had no
     definite answer, nothing but ROLLBACK is sent."""
 
+    stream: "Stream"
     opener: Step
     key: Key | None
     run: Run | None
-    denied_key: Key | None = None  # that it began under and could not have, so that it may only read
+    denied_key: Key | None = None  # that it began under and could not have, so that it may only read until that is finished
+    no_writes: Failure | None = None  # why else it may only read
     wrote: bool = False  # it has tried to
     changed: bool = False  # it may have succeeded
     baton: str | None = None  # None while the opener waits to travel with the first statement
@@ -57,13 +60,18 @@ class Stream:
         if own is not steps:
             self._note_settings(own, reply)
         if reply.failure:
-            raise reply.failure.error()
+            error = reply.failure.error()
+            if self.transaction and not self.transaction.failure and error.outcome is Outcome.PARTLY_APPLIED:
+                error.kept_in = self.transaction.run
+            raise error
         return reply
 
     def run_whole(self, steps: list[Step]) -> Reply:
         """Is `run` for the open transaction, which keeps nothing of the steps if one fails."""
         tx = self.transaction
         assert tx
+        if tx.opener.statement.verb is Verb.SAVEPOINT and any(s.statement.word == "release" for s in steps):
+            raise ProgrammingError("a RELEASE may commit a transaction that a savepoint has begun, so send it by itself")
         if len(steps) == 1 or not any(s.statement.may_write for s in steps):
             return self.run(steps)
         if not any(s.statement.verb is Verb.SAVEPOINT for s in steps):
@@ -96,7 +104,7 @@ class Stream:
             if marked and self.transaction is tx and not tx.failure and (failure := self._run_inside(tx, [_UNDO, _UNMARK]).failure):
                 self.lose(tx, failure)
             if isinstance(e, Error) and e.outcome is Outcome.PARTLY_APPLIED and e.code == "SQLITE_CONSTRAINT":  # as by OR FAIL
-                e.outcome, e.args = Outcome.NOT_APPLIED, (str(e).removesuffix(f"; {e.outcome.value}"),)
+                e.amend(Outcome.NOT_APPLIED)
             raise
 
     def begin(self, opener: Step) -> None:
@@ -107,11 +115,11 @@ class Stream:
         if key and opener.statement.verb is Verb.SAVEPOINT:
             raise ProgrammingError("a transaction with a key must begin with BEGIN, and not with a savepoint")
         if key is None:
-            self.transaction = Transaction(opener, None, current_run.get())
+            self.transaction = Transaction(self, opener, None, current_run.get())
         elif key.is_free():
             self._begin_with(key)
         else:  # as when an ORM reads back what it has committed
-            self.transaction = Transaction(BEGIN_READ, None, current_run.get(), denied_key=key)
+            self.transaction = Transaction(self, _BEGIN_DEFERRED, None, current_run.get(), denied_key=key)
 
     def commit(self, even_if_unchanged: bool = False) -> None:
         """After an error, the transaction waits for its rollback, so that no later COMMIT seems to succeed."""
@@ -121,6 +129,7 @@ class Stream:
             raise tx.failure.error()
         if tx.key and not tx.changed and not even_if_unchanged:  # an ORM may go on to the transaction that the key is meant for
             tx.key.unspent_at, tx.wrote = self.database, False
+            tx.key.give_back(tx)
         if tx.wrote or even_if_unchanged:
             self._end_with(tx, COMMIT_STEP)
         else:  # each of its reads has been confirmed, so it cannot fail any more
@@ -140,9 +149,12 @@ class Stream:
         if tx is None or tx.failure:
             return
         if tx.key:
-            tx.key.give_back(tx, rolled_back=tx.wrote)
+            tx.key.give_back(tx, rolled_back=tx.wrote or tx.key.is_failing())
         if tx.baton and (reply := self._send_rollback(tx.baton)).failure is None:
             self._adopt(reply)
+
+    def begin_to_read(self, why: Failure) -> None:
+        self.transaction = Transaction(self, _BEGIN_DEFERRED, None, current_run.get(), no_writes=why)
 
     def check_syntax(self, statement: Statement) -> None:
         """Has a node compile a text for which the client is going to send its own."""
@@ -164,7 +176,7 @@ class Stream:
         return tx.failure
 
     def _begin_with(self, key: Key) -> None:
-        tx = self.transaction = Transaction(BEGIN_WRITE, key, current_run.get())
+        tx = self.transaction = Transaction(self, BEGIN_WRITE, key, current_run.get())
         key.take(tx)
         if (failure := self._run_inside(tx, []).failure) is None:
             return
@@ -187,7 +199,7 @@ class Stream:
         if refusal := _refusal_to_write(tx):
             raise self.lose(tx, refusal).error()
         tx.failure = INTERRUPTED
-        reply = self._commit(tx.key, tx.run, tx, send)
+        reply = self._commit(tx.key, tx.run, tx.key.text if tx.key else tx, send)
         tx.failure, failure = None, reply.failure
         stays_open = ender is not COMMIT_STEP and reply.baton and not reply.autocommit and (failure is None or failure.code == "SQLITE_ERROR")
         if stays_open:
@@ -205,7 +217,7 @@ class Stream:
         if key is None:
             return commit_in(run, name, send)
         sent_before, key.sent_to = key.sent_to, self.database
-        reply = Reply(failure=key.failure) if key.failure else commit_in(run, key.text, send)
+        reply = Reply(failure=key.failure) if key.failure else commit_in(run, name, send)
         key.note_commit(reply.failure, sent_before)
         return reply
 
@@ -220,7 +232,7 @@ class Stream:
             request.kind, request.key = kinds.WRITE, os.urandom(16).hex()
         writes = any(s.verb is Verb.WRITE for s in statements)
         if writes and (key := current_key()):
-            return self._run_with(key, replace(request, key=key.text))
+            return self._run_with(key, replace(request, key=key.for_call()))
         check_counters(statements, self._lacks)
         return self._commit(None, None, request.key, lambda: self._run_here(request)) if writes else self._run_here(request)
 
@@ -231,7 +243,10 @@ class Stream:
             return Reply(failure=key.refuse_write())
         key.take(request)
         try:
-            return self._commit(key, None, request.key, lambda: self._run_on_new_stream(request))
+            reply = self._commit(key, None, request.key, lambda: self._run_on_new_stream(request))
+            if not reply.failure and not any(map(_may_have_changed, request.steps, reply.results)):
+                key.pass_over_call()
+            return reply
         finally:
             key.give_back(request)
 
@@ -242,7 +257,7 @@ class Stream:
         if needs_cursor(request.steps, reply):
             return self._open(replace(request, as_cursor=True))
         self._adopt(reply)
-        self._lacks &= ~_counters_set(request.steps, reply)
+        self._note_counters(request.steps, reply)
         return reply
 
     def _run_on_new_stream(self, request: Request) -> Reply:
@@ -300,7 +315,7 @@ class Stream:
         except BaseException as e:  # such as KeyboardInterrupt
             self.lose(tx, Failure(NO_ANSWER, f"a statement of the transaction has ended with {e!r}; roll it back"))
             raise
-        self._lacks &= ~_counters_set(steps, reply)
+        self._note_counters(steps, reply)
         tx.changed = tx.changed or tx.wrote and (reply.failure is not None or any(map(_may_have_changed, steps, reply.results)))
         return reply
 
@@ -324,6 +339,11 @@ class Stream:
         database = replace(self.database, timeout=min(self.database.timeout, _ROLLBACK_TIMEOUT))
         return call(database, Request(kinds.ROLLBACK, [_ROLLBACK], baton))
 
+    def _note_counters(self, steps: list[Step], reply: Reply) -> None:
+        if self._lacks and reply.results:
+            added_no_row = reply.results[-1]["last_insert_rowid"] in (None, "0")
+            self._lacks &= ~_counters_set(steps, reply) | LAST_ROWID * added_no_row
+
     def _note_settings(self, steps: list[Step], reply: Reply) -> None:
         """Takes the results of the read-backs out of a reply."""
         results, reply.results = reply.results, []
@@ -338,7 +358,9 @@ class Stream:
 def _refusal_to_write(tx: Transaction) -> Failure | None:
     if tx.run and (refusal := tx.run.refusal()):
         return refusal
-    if tx.denied_key:
+    if tx.no_writes:
+        return tx.no_writes
+    if tx.denied_key and not tx.denied_key.finished:
         return tx.denied_key.refuse_write()
     key = current_key()
     if key and (tx.key is None or tx.key.text != key.text):

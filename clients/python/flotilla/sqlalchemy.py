@@ -61,6 +61,11 @@ class Dialect(SQLiteDialect):
                 options[option] = parse(query.pop(name))
         return [f"{scheme}://{host}{f':{url.port}' if url.port else ''}/{url.database or ''}?{urlencode(query, doseq=True)}"], options
 
+    def connect(self, *args: Any, **options: Any) -> Any:
+        connection = flotilla.connect(*args, **options)
+        connection._session.writes_late = True
+        return connection
+
     def _get_server_version_info(self, connection: Any) -> Any:
         return SQLITE_VERSION
 

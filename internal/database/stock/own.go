@@ -33,7 +33,8 @@ func (c *Call) lacking() (rowID, changes bool) {
 // ownCall is what a Guard knows of a call of our own client.
 type ownCall struct {
 	conn                     *sqlite.Conn
-	lacksRowID, lacksChanges bool // until a statement of the call sets them
+	lacksRowID, lacksChanges bool
+	inserted                 bool // an INSERT of the call has run, and may have added no row
 }
 
 // BeginOwn is Begin for a call of our own client. It clears the stream's counters that are out of date.
@@ -60,9 +61,10 @@ func (g *Guard) checkOwnStatement(s *sqlite.Stmt) {
 	}
 	// The first of two looks at total_changes(), around a write, is sound.
 	looksOnce := own.lacksChanges && s.ReadOnly() && s.Verb() == sqlite.Other && own.conn.Autocommit() && g.call.hasOneStatement()
-	s.Refuse(sqlite.LostCounters{RowID: own.lacksRowID, Changes: own.lacksChanges, Total: looksOnce, Refusal: errOwnCounterLost})
+	mayLackRowID := own.lacksRowID && !(own.inserted && s.ReadOnly()) // it is refused only while it is 0
+	s.Refuse(sqlite.LostCounters{RowID: mayLackRowID, Changes: own.lacksChanges, Total: looksOnce, Refusal: errOwnCounterLost})
 	if s.Verb() == sqlite.Change {
-		own.lacksRowID, own.lacksChanges = own.lacksRowID && !s.Inserts(), false
+		own.inserted, own.lacksChanges = own.inserted || s.Inserts(), false
 	}
 }
 

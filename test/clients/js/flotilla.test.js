@@ -1,5 +1,6 @@
 // Flotilla's own client, alone and under three ORMs. test/drivers has its script of faults.
 import assert from "node:assert/strict";
+import { AsyncResource } from "node:async_hooks";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { runInNewContext } from "node:vm";
@@ -224,6 +225,21 @@ test("a call's time includes its wait in the client", async () => {
   const errors = await Promise.all(Array.from({ length: 20 }, () => db.execute(insert).catch((error) => error)));
   assert.ok(sent < 20 && errors.filter((error) => error.outcome === "not_applied").length === 20 - sent, `${sent} were sent`);
   await assert.rejects(createClient({ ...config, timeout: 100, authToken: () => new Promise(() => {}) }).execute(insert), /gave up/);
+});
+
+test("other callers get only the PRAGMAs that stand at a commit", async () => {
+  const { db } = await open();
+  const [on, off] = ["ON", "OFF"].map((value) => `PRAGMA ignore_check_constraints = ${value}`);
+  const isOn = async () => (await db.execute("PRAGMA ignore_check_constraints")).rows[0][0];
+  await db.transact(async (tx) => [await tx.execute(on), assert.equal(await isOn(), 0), await tx.execute(off)]);
+  await assert.rejects(db.batch([on, "INSERT INTO t VALUES (NULL)", off]));
+  assert.equal(await isOn(), 0);
+});
+
+test("withKey fails if its work has made no call in its context", async () => {
+  const { db } = await open();
+  await assert.rejects(withKey("k", AsyncResource.bind(() => db.execute(insert))), { outcome: "unknown", message: /made no call/ });
+  await withKey("k", () => db.execute("SELECT 1"));
 });
 
 test("an answer to another request is none", async () => {

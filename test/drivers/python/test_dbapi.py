@@ -121,6 +121,8 @@ def test_releasing_the_first_savepoint_commits(db: Connection, stored: Stored, l
         db.execute(sql)
     with fails(flotilla.OperationalError, match="no such savepoint"):
         db.execute("RELEASE c")
+    with fails(flotilla.ProgrammingError, match="by itself"):
+        db.batch([INSERT, "RELEASE a"])
     assert db.in_transaction and stored() is None
     db.execute("RELEASE a")
     db.executescript("SAVEPOINT a; INSERT INTO t VALUES (2); RELEASE a")
@@ -140,12 +142,24 @@ def test_the_work_of_transact_is_one_transaction(db: Connection, stored: Stored)
         db.transact(lambda _: work(lambda: db.execute("INSERT INTO t VALUES (NULL)")))
     with fails(flotilla.ProgrammingError, match="also undone"):
         db.transact(lambda _: work(db.rollback))
+
+    def hides_an_error(_: Connection) -> None:
+        db.execute(INSERT)
+        with contextlib.suppress(flotilla.IntegrityError), db:
+            db.execute("INSERT INTO t VALUES (NULL)")
+
+    for halved in (hides_an_error, lambda _: [db.execute(INSERT), db.rollback(), db.execute(INSERT)]):
+        with fails(flotilla.ProgrammingError, match="also undone"):
+            db.transact(halved)
+    db.transact(lambda _: [db.execute(INSERT), db.rollback(), db.execute("SELECT 1")])
     assert stored() is None
     assert flotilla.once("k", lambda: db.transact(lambda _: work(lambda: None))) and stored() == "1,2,3,4"
 
 
 def test_a_write_belongs_within_the_block_of_its_key(db: Connection, stored: Stored) -> None:
     with fails(flotilla.ProgrammingError, Outcome.UNKNOWN, "written nothing"), flotilla.with_key("k"):
+        pass
+    with flotilla.with_key("k"):
         db.execute("SELECT 1")
     db.execute(INSERT)
     with fails(flotilla.ProgrammingError, match="began without"), db, flotilla.with_key("k"):
@@ -155,6 +169,20 @@ def test_a_write_belongs_within_the_block_of_its_key(db: Connection, stored: Sto
     with fails(flotilla.OperationalError, Outcome.KEY_COMMITTED), db, flotilla.with_key("k"):
         db.execute("INSERT INTO t VALUES (2)")
     assert stored() == "2"
+
+
+def test_what_changes_no_row_leaves_the_key_to_the_rest(db: Connection, stored: Stored) -> None:
+    def work() -> None:
+        db.transact(lambda db: db.execute("DELETE FROM t"))
+        db.execute("SELECT 1")
+
+    assert [flotilla.once("k", work), db.in_transaction, flotilla.once("k", work)] == [True, False, False]
+    db.isolation_level = None
+    for _ in range(2):
+        with flotilla.with_key("save"):  # as Django's does
+            if db.execute("UPDATE t SET v = 1").rowcount == 0:
+                db.execute(INSERT)
+    assert stored() == "1"
 
 
 def test_an_answer_to_another_request_is_none(db: Connection, stored: Stored, proxy: Proxy) -> None:

@@ -119,3 +119,20 @@ def test_a_refill_keeps_its_children_or_is_refused(engine: Any) -> None:
         for sql in ["CREATE TABLE kept AS SELECT * FROM entries", "PRAGMA foreign_keys = OFF", "DELETE FROM entries"]:
             connection.exec_driver_sql(sql)
     assert count(engine, "lines") == 2
+
+
+def test_a_session_may_outlive_its_key_but_not_flush_after_it(engine: Any) -> None:
+    with orm.Session(engine.execution_options(isolation_level="SERIALIZABLE")) as session:
+        def pay() -> None:
+            session.add(entry := Entry(memo="a"))
+            session.commit()
+            assert entry.id == 1
+
+        assert flotilla.once("k", pay)
+        session.add(Entry(memo="b"))
+        session.commit()
+        assert not flotilla.once("k", pay)
+    with pytest.raises(flotilla.ProgrammingError, match="flushes later"), orm.Session(engine) as session, session.begin(), flotilla.with_key("l"):
+        session.get(Entry, 1)
+        session.add(Entry(memo="c"))
+    assert count(engine, "entries") == 2
