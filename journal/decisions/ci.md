@@ -173,8 +173,33 @@ A last search took both kinds of test.
 | In ten packages under `test/`: stops of nodes, and syncs of 200 ms. Old fixtures with clocks up to 30 hours ahead. Expected failures, 6 to 641 times each | Nothing |
 | 20,000 new seeds of the simulator, and 300 twice | No failure, and no difference |
 
-These risks remain, and are known only by reading. `TestTheTimeLimit`, `TestAStatementThatHasCommittedCanStillBeStopped` and two tests of `client` fail if their process stands still for 300 to 500 ms within one short call.
-The half-open routes of `native-connections.test.js` must reset a connection within 100 ms. And `mount -o loop` can take a modelled disk's device in the moment before it is set up.
+## With a quarter of each CPU taken away
+
+A rented machine's host can take half of the CPU for minutes. To meet that on purpose, a program at the highest priority took a quarter of each of four CPUs, in bursts of up to 8 ms, while two test processes ran there.
+That is twice as dense as `make test`, and the host took up to 47% besides.
+
+| Run once each | At | Outcome |
+|---|---|---|
+| `backup`, `bench`, `cli`, `elastic`, `feed`, `independent`, `large`, `overload`, `security`, `status`, `tenants` | 0.2.0, with the empty version 5 | No failure |
+| `faults`, and the two new records | Midway through the fixes of 0.3 | No failure |
+
+So we were wrong to expect that stolen time alone would fail them. It was not tried on `clients`, `console`, `deploy`, `drivers`, `guides`, `orms` or `upgrade`.
+
+The risks that were known by reading:
+
+| Risk | Now |
+|---|---|
+| `TestTheTimeLimit` and `TestAStatementThatHasCommittedCanStillBeStopped` failed if their process stood still for 300 ms within a short call | The limit is set only around the call that is to exceed it |
+| Two tests of `client` had the same with 300 and 500 ms | They run on a fake clock, over pipes |
+| `mount -o loop` could take a modelled disk's device before it was set up | The disk then makes another. This is a fix by reading |
+| The half-open routes of `native-connections.test.js` must reset a connection within 100 ms | It remains |
+| A node that hears nothing of its peers for 3 s exits 75, where the harness wants 0 | It remains, since that is what the manual promises. It did not show in these runs |
+
+## The record in CI
+
+`make test` now [records what clients send and get](../../test/independent/record/README.md) for 25 s of faults, twice: with 150 clients that never pause on three nodes of one CPU, and with nodes built for the race detector.
+The judge's only limits of time are those after which the cluster must have healed, of 40 s to two minutes.
+Its [three excuses](../measurements/last-record-of-0.2.md) are gone. A `reset` fails unless a disk was full, and then stands for one commit. A rescue excuses events and refused batons only in the databases that got a new id, and their feeds must tell of it.
 
 ## Left as it was
 
