@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"strings"
@@ -40,6 +41,8 @@ const (
 type node struct {
 	url   string
 	given bool
+	// isDirect says that it is known to be a node, and no balancer.
+	isDirect atomic.Bool
 
 	// Guarded by nodes.mu.
 	downSince time.Time // zero while it is up
@@ -124,13 +127,13 @@ func (s *nodes) pick(d *database, token string, avoid *node) *node {
 	return s.given[(slices.Index(s.given, avoid)+1)%len(s.given)]
 }
 
-// homeOf needs mu. A database that has had no answer is in the listed cluster if no balancer is given, or if that has taken its token.
+// homeOf needs mu. A database that has had no answer is in the listed cluster if a node of that is given, or if that has taken its token.
 func (s *nodes) homeOf(d *database, token string) string {
 	if d.home != "" {
 		return d.home
 	}
-	mayBeBalancer := func(n *node) bool { return !s.list.nodes[n] }
-	if token != "" && token == s.list.token || !slices.ContainsFunc(s.given, mayBeBalancer) {
+	isDirect := func(n *node) bool { return n.isDirect.Load() || s.list.nodes[n] }
+	if token != "" && token == s.list.token || slices.ContainsFunc(s.given, isDirect) {
 		return s.list.cluster
 	}
 	return ""
@@ -170,7 +173,7 @@ func (s *nodes) isUp(n *node) bool {
 // probe is called by whoever has set n.probing.
 func (s *nodes) probe(n *node) {
 	began := time.Now()
-	status, cluster, _ := s.get(n.url+"/readyz", "", probeTimeout)
+	status, cluster, _ := s.get(n, "/readyz", "", probeTimeout)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	wasSilent := !n.suspected.IsZero()
@@ -254,7 +257,7 @@ func (s *nodes) refreshList(from *node, d *database, token string) {
 	s.nextList = time.Now().Add(listRetry)
 	go func() {
 		var named struct{ Nodes []string }
-		status, cluster, body := s.get(from.url+"/db/"+d.name+"/nodes", token, listRetry)
+		status, cluster, body := s.get(from, "/db/"+d.name+"/nodes", token, listRetry)
 		if status == http.StatusOK && json.Unmarshal(body, &named) == nil {
 			s.setList(from, d, list{cluster: cluster, token: token}, named.Nodes)
 		}
@@ -279,10 +282,12 @@ func (s *nodes) setList(from *node, d *database, l list, hosts []string) {
 }
 
 // get returns the status 0 if there is no whole answer.
-func (s *nodes) get(url, token string, timeout time.Duration) (status int, cluster string, body []byte) {
+func (s *nodes) get(n *node, path, token string, timeout time.Duration) (status int, cluster string, body []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	var local string
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { local = c.Conn.LocalAddr().String() }})
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+path, nil)
 	if err != nil {
 		return 0, "", nil
 	}
@@ -293,6 +298,9 @@ func (s *nodes) get(url, token string, timeout time.Duration) (status int, clust
 		return 0, "", nil
 	}
 	defer response.Body.Close()
+	if port := response.Header.Get("Flotilla-Peer-Port"); port != "" && strings.HasSuffix(local, ":"+port) {
+		n.isDirect.Store(true)
+	}
 	if body, err = io.ReadAll(io.LimitReader(response.Body, maxOtherBody)); err != nil {
 		return 0, "", nil
 	}

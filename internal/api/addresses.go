@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"maps"
+	"net"
 	"net/http"
 	"slices"
 
@@ -36,6 +37,10 @@ func (s *Server) serveAddresses(w http.ResponseWriter, r *http.Request, name str
 	slices.Sort(addresses)
 	body, _ := json.Marshal(map[string][]string{"nodes": addresses}) // it has only strings
 	s.nameCluster(w)
+	// A client that finds its own port there has no proxy between itself and this node, whatever name it knows that by.
+	if _, port, err := net.SplitHostPort(r.RemoteAddr); err == nil {
+		w.Header().Set("Flotilla-Peer-Port", port)
+	}
 	respond(w, http.StatusOK, body)
 }
 

@@ -180,6 +180,43 @@ func TestNoWriteGoesToAnotherClusterBehindItsBalancer(t *testing.T) {
 	}
 }
 
+// The address is not as the node advertises itself, but no balancer, so all databases there are of its cluster.
+func TestANodeGivenByAnotherNameIsOutlivedForANewDatabase(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 3})
+	create(t, c, "acme")
+	create(t, c, "globex")
+	given := c.Join("--advertise-http", c.FreeAddress())
+	address := given.URL
+	client := must(flotilla.NewClient(flotilla.Config{Nodes: []string{address}}))
+	defer client.Close()
+	reads := map[string]func(name string) *ending{"go": func(name string) *ending {
+		if err := client.DB(name).Ping(); err != nil {
+			return &ending{Message: err.Error()}
+		}
+		return &ending{Outcome: succeeded}
+	}}
+	for _, language := range []string{"js", "python"} {
+		run := interpreters[language](t)
+		reads[language] = func(name string) *ending {
+			run(op{Kind: "open", Text: address + "/db/" + name + "/", Discovers: true})
+			return run(statement("SELECT 1"))
+		}
+	}
+	for range 100 {
+		for _, read := range reads {
+			read("acme")
+		}
+		time.Sleep(20 * time.Millisecond) // in all, many times what it takes to fetch the list of nodes
+	}
+	given.Kill()
+	for language, read := range reads {
+		if e := read("globex"); e.Outcome != succeeded {
+			t.Errorf("%s: %s", language, e.Message)
+		}
+	}
+}
+
 // Behind a tunnel or a published port, the address that a node advertises can lead to another cluster.
 func TestNoWriteGoesToAnotherClusterAtAnAdvertisedAddress(t *testing.T) {
 	t.Parallel()

@@ -26,6 +26,8 @@ export class Node {
   heard = -Infinity;
   probed = -Infinity;
   probing = false;
+  /** It is known to be a node, and no balancer. */
+  isDirect = false;
   /** As the last probe has found it. */
   cluster: string | undefined;
 
@@ -108,6 +110,7 @@ export class Cluster {
       const { status, id, body } = await this.#get(from, `/db/${database}/nodes`, token, LIST_RETRY);
       if (status !== 200) return;
       const listed = new Set((JSON.parse(body) as { nodes: string[] }).nodes.map((host) => this.#named(from, host)));
+      for (const n of this.given) n.isDirect ||= listed.has(n);
       this.#all = this.#all.filter((n) => n.given || listed.has(n));
       [this.#list, this.#nextList] = [{ cluster: id, nodes: listed, token }, performance.now() + LIST_LIFE];
       if (id !== undefined) this.#homes.set(database, id);
@@ -115,11 +118,11 @@ export class Cluster {
     refresh().catch(() => undefined); // it is tried again
   }
 
-  /** One that has had no answer is in the listed cluster if no balancer is given, or if that has taken its token. */
+  /** One that has had no answer is in the listed cluster if a node of that is given, or if that has taken its token. */
   #homeOf(database: string, token: string): string | undefined {
     const [home, list] = [this.#homes.get(database), this.#list];
     if (home !== undefined || list === undefined) return home;
-    return (token !== "" && token === list.token) || this.given.every((n) => list.nodes.has(n)) ? list.cluster : undefined;
+    return (token !== "" && token === list.token) || this.given.some((n) => n.isDirect) ? list.cluster : undefined;
   }
 
   #serves(n: Node, home: string | undefined): boolean {
@@ -174,6 +177,7 @@ export class Cluster {
     const timer = setTimeout(() => exchange.abort(new Error("no answer")), timeout).unref();
     try {
       const answer = await exchange.answer;
+      n.isDirect ||= answer.localPort === Number(answer.header("flotilla-peer-port"));
       return { status: answer.status, id: answer.header("flotilla-cluster"), body: await answer.text() };
     } catch {
       return { status: 0, body: "" };

@@ -5,6 +5,8 @@ import { urlToHttpOptions } from "node:url";
 
 export interface Answer {
   status: number;
+  /** That of its connection, if it is known, and the answer has one to compare it with. */
+  localPort?: number | undefined;
   header(name: string): string | undefined;
   /** One of these two may be used. Both fail if the body is cut short. */
   text(): Promise<string>;
@@ -66,7 +68,8 @@ function answerOf(response: http.IncomingMessage): Answer {
       response.on("data", (chunk: Buffer) => chunks.push(chunk)).on("error", reject);
       response.on("end", () => resolve(Buffer.concat(chunks).toString()));
     });
-  return { status: response.statusCode ?? 0, header: (name) => response.headers[name]?.toString(), text, body: response };
+  const localPort = response.headers["flotilla-peer-port"] === undefined ? undefined : response.socket.localPort;
+  return { status: response.statusCode ?? 0, localPort, header: (name) => response.headers[name]?.toString(), text, body: response };
 }
 
 /** Such a function cannot tell a request that never left, unless its connection was refused. */

@@ -40,6 +40,7 @@ class Node:
         self.heard = -math.inf  # when it last gave a result
         self.probed = -math.inf  # when the last probe ended
         self.probing = False
+        self.is_direct = False  # it is known to be a node, and no balancer
         self.cluster: str | None = None  # as the last probe has found it
 
     def set_up(self, up: bool) -> None:
@@ -144,16 +145,18 @@ class Cluster:
         with self._lock:
             if status == 200:
                 listed = {self._named(node, host) for host in hosts}
+                for n in self.given:
+                    n.is_direct |= n in listed
                 self._all = [n for n in self._all if n.given or n in listed]
                 self._list, self._next_list = _List(cluster_id, listed, token), monotonic() + _LIST_LIFE
                 if cluster_id:
                     self._homes[database] = cluster_id
 
     def _home_of(self, database: str, token: str) -> str | None:
-        """One that has had no answer is in the listed cluster if no balancer is given, or if that has taken its token."""
+        """One that has had no answer is in the listed cluster if a node of that is given, or if that has taken its token."""
         if home := self._homes.get(database):
             return home
-        is_listed = token and token == self._list.token or self._list.nodes.issuperset(self.given)
+        is_listed = token and token == self._list.token or any(n.is_direct for n in self.given)
         return self._list.cluster if is_listed else None
 
     def _serves(self, node: Node, home: str | None) -> bool:
@@ -228,6 +231,7 @@ def _get(node: Node, path: str, token: str, timeout: float) -> tuple[int, str | 
     exchange = Exchange(node.pool, tick)
     try:
         response = exchange.send(path, headers_for(token), None, timeout)
+        node.is_direct |= response.getheader("Flotilla-Peer-Port") == str(exchange.local_port())
         return response.status, response.getheader("Flotilla-Cluster"), response.read(1 << 20)
     except (OSError, ValueError, http.client.HTTPException):
         return 0, None, b""

@@ -120,7 +120,7 @@ class Session:
                     had_written = stream.transaction is not None and stream.transaction.wrote
                     if not self._control(part[0]):
                         stream.run([Step(s, _NO_ROWS) for s in part])
-                    committed |= not stream.transaction and (had_written and part[0].verb is not Verb.ROLLBACK or part[0].may_write)
+                    committed |= not stream.transaction and (had_written and part[0].verb is not Verb.ROLLBACK or any(s.may_write for s in part))
         except Error as e:
             self._abandon_script(e, committed)
             raise

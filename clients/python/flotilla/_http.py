@@ -113,6 +113,9 @@ class Exchange:
             self._sock = None
         return body
 
+    def local_port(self) -> int:
+        return self._sock.getsockname()[1] if self._sock else 0
+
     def close(self) -> None:
         if self._sock:
             self._sock.close()

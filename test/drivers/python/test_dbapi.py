@@ -91,6 +91,8 @@ def test_scripts_say_what_they_have_committed(db: Connection, stored: Stored) ->
         db.batch([INSERT, "COMMIT"])
     assert [c.fetchall() for c in db.batch(["PRAGMA recursive_triggers = 1", ("SELECT ?", [7])])] == [[], [(7,)]]
     assert stored() == "a;'b,1,1"
+    with fails(flotilla.OperationalError, Outcome.PARTLY_APPLIED):
+        db.executescript(f"PRAGMA foreign_keys = ON; {INSERT}; COMMIT")
 
 
 def test_executemany_commits_all_or_nothing(db: Connection, stored: Stored, proxy: Proxy) -> None:
