@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Only a call outside a transaction was undone as a whole.
 
 **Fix.** Several statements that may write run between a savepoint and its release, in the same call, and are rolled back to it after an error. If they have savepoints or a `BEGIN` of their own, the transaction is given up instead.
-`OR FAIL` is meant to keep its rows, so a node says that it has, and the outcome is "partly applied". That needs a leader of this release.
+`OR FAIL` is meant to keep its rows, so a node says that it has, and the outcome is "partly applied". That needs a leader of this release. If the error ends the work of `transact` or `retry`, it is "not applied" again.
 
 **Test.** `drivers.TestCasesOfAllClients`, `test_executemany_leaves_nothing_to_a_later_commit`.
 

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Nodes guarded only other clients. Ours looked for the counters' names in the text, which misses views, triggers and defaults. The Go client dropped the baton of a cursor.
 
 **Fix.** After an `OFF` that SQLite has ignored, a node refuses the actions of foreign keys on that stream until it hears `ON`. Refusing the PRAGMA itself would have stopped Django's `loaddata`, Drizzle's migrator and goose, which send it there and come to no harm.
-A call names the counters that its stream lacks, and the node refuses a statement as it reads one. A call whose bytes must be the same in every process names none, and lacks both. The clients' look at the text stays, since a leader of 0.2.0 has no such guard. The TypeScript client keeps the PRAGMAs of batches and transactions.
+A call names the counters that its stream lacks, and the node refuses a statement as it reads one. A call whose bytes must be the same in every process names none, and lacks both. The clients' look at the text stays, since a leader of 0.2.0 has no such guard. The TypeScript client keeps the PRAGMAs that stand at the commit of a batch or a transaction.
 
 **Test.** `database.TestOurOwnClientSetsOffNoActionAfterAnIgnoredOff` and `TestOurOwnClientReadsNoCounterThatItsStreamLacks`, `drivers.TestCasesOfAllClients`, `TestGo/shell`.
 

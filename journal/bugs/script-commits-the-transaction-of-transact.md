@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** A script commits the open transaction first, as in `sqlite3`. So did `with db:`, `commit()` and a change of `isolation_level`.
 
-**Fix.** Within `transact` all of those wait for the end of the work. That may not have effects outside the database anyway, so nobody can see the difference, unless it then rolls back: that fails the whole.
+**Fix.** Within `transact` all of those wait for the end of the work. That may not have effects outside the database anyway, so nobody can see the difference, unless it then rolls back: that fails the whole. After any rollback there, the work can write no more.
 
 **Test.** `test_the_work_of_transact_is_one_transaction`.
