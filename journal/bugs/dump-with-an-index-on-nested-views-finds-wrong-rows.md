@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** An index was compared with its content only if that view's own text had the word `rowid`.
 
-**Fix.** Once any table is renumbered, every index whose content is a view or a virtual table is compared with it.
+**Fix.** SQLite's authorizer says whether the content reads a renumbered table's rowid, or a virtual table. If so, the index is compared with it.
+We first compared every index on a view, and the tester of the fixes showed a sound dump that this refused.
 
 **Test.** `dump.TestAViewOfAViewCanPassOnNewRowIDs`.
 
-**Cost.** One more read of such an index. One that was out of date for another reason is refused too, with the way around.
+**Cost.** One more read of such an index.

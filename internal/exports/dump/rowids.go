@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/mattn/go-sqlite3"
+
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
@@ -119,15 +121,32 @@ func (r *Replay) checkContent(ctx context.Context, o object, content string, ren
 	isContent := func(name string) bool { return sqltext.SameName(name, content) }
 	byRowID := slices.ContainsFunc(renumbered, isContent) &&
 		slices.Contains([]string{"", "ROWID", "_ROWID_", "OID"}, sqltext.Upper(schema.ContentRowIDOf(o.sql)))
-	// A view or a virtual table may take its keys from any table's rowids.
-	isIndirect := slices.ContainsFunc(r.objects, func(v object) bool {
-		return isContent(v.name) && (v.kind == "view" || v.kind == "virtual")
-	})
-	if !byRowID && !isIndirect {
+	if !byRowID && !r.passesRowIDsOn(ctx, content, renumbered) {
 		return nil
 	}
 	if err := r.checkIndex(ctx, o); err != nil {
 		return fmt.Errorf("%w, whose rows the dump may have numbered anew; %s", err, keepRowIDs)
 	}
 	return nil
+}
+
+// passesRowIDsOn reports whether a view or virtual table may show the rowids of some tables. SQLite says what it reads.
+func (r *Replay) passesRowIDsOn(ctx context.Context, content string, tables []string) (may bool) {
+	conn, err := r.db.Conn(ctx)
+	if err != nil {
+		return true
+	}
+	defer conn.Close()
+	err = conn.Raw(func(raw any) error {
+		c := raw.(*sqlite3.SQLiteConn)
+		c.RegisterAuthorizer(func(action int, table, column, _ string) int {
+			isVirtual := slices.ContainsFunc(r.objects, func(o object) bool { return o.kind == "virtual" && o.name == table })
+			may = may || action == sqlite3.SQLITE_READ && (isVirtual || column == "ROWID" && slices.Contains(tables, table))
+			return sqlite3.SQLITE_OK
+		})
+		defer c.RegisterAuthorizer(nil)
+		_, err := c.Exec("SELECT * FROM "+sqltext.Quoted(content)+" LIMIT 0", nil)
+		return err
+	})
+	return may || err != nil && slices.ContainsFunc(r.objects, func(o object) bool { return sqltext.SameName(o.name, content) })
 }

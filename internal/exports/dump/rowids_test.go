@@ -26,6 +26,8 @@ func TestAnIndexThatNamesItsContentIsComparedWithThat(t *testing.T) {
 		"INSERT INTO t VALUES ('rent'); CREATE VIEW v AS SELECT rowid AS rowid, a FROM t;" +
 			"CREATE VIRTUAL TABLE f USING fts4(a, content=v);": true,
 		"INSERT INTO t VALUES ('rent'); CREATE TABLE u (id INTEGER PRIMARY KEY, a); INSERT INTO u VALUES (2, 'rent'), (3, 'draft');" +
+			"CREATE VIEW v AS SELECT rowid AS rowid, a FROM u; CREATE VIRTUAL TABLE f USING fts4(a, content=v);": false,
+		"INSERT INTO t VALUES ('rent'); CREATE TABLE u (id INTEGER PRIMARY KEY, a); INSERT INTO u VALUES (2, 'rent'), (3, 'draft');" +
 			"CREATE VIRTUAL TABLE f USING fts4(a, content=u);": false,
 	} {
 		plain, accepted := checkRowIDs(t, "CREATE TABLE t (a);"+sql+"INSERT INTO f (docid, a) VALUES (2, 'rent');")
