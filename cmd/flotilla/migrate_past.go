@@ -37,10 +37,10 @@ func (m *migrator) runRetire(ctx context.Context) error {
 	return m.retireNames(ctx, names)
 }
 
-// checkOwnTables refuses a cluster's first files if an application may have run them already. The job checks that too,
+// checkOwnTables refuses new files if an application may have run them already. The job checks that too,
 // but begins before it has them all. A database that does not answer now is left to it.
 func (m *migrator) checkOwnTables(ctx context.Context, plan []migrate.Submission) error {
-	if len(plan) < 2 || plan[0].After != "" || m.past != nil || !migrate.MayChangeRows(m.files) {
+	if len(plan) < 2 || m.past != nil || !migrate.MustBeJudgedTogether(plan) {
 		return nil
 	}
 	names, err := m.allDatabases(ctx)

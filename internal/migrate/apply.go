@@ -302,6 +302,9 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 		ledger, err = m.supposedLedger(ctx, db, ledger, r.Applied)
 	}
 	mustTry := !r.CheckOnly || d != noDoubt
+	if err == nil && !mustTry && ledger != nil {
+		mustTry, err = m.isUnstated(ctx, db, ledger)
+	}
 	var pending []script
 	for _, migration := range r.Migrations {
 		if had := ledger[migration.Name]; had == "" {

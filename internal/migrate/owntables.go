@@ -55,9 +55,13 @@ func errChangesOwnRows(what string) error {
 	return refusal(fmt.Sprintf("%s%s with these files: it had tables and no record, and %s%s", leftAlone, byItsApplication, what, adoptionAdvice))
 }
 
-// MayChangeRows reports whether any of the files has a statement that could.
-func MayChangeRows(files []Migration) bool {
-	return slices.ContainsFunc(files, func(m Migration) bool { return m.read(parse).mayChangeRows() })
+// MustBeJudgedTogether reports whether a later one of some new files could be a reason to keep an earlier from a database.
+// Among a cluster's first it may make one of the tables, and among any it may take a proof away.
+func MustBeJudgedTogether(plan []Submission) bool {
+	if plan[0].After == "" {
+		return slices.ContainsFunc(plan, func(s Submission) bool { return s.read(parse).mayChangeRows() })
+	}
+	return slices.ContainsFunc(plan[1:], func(s Submission) bool { return slices.ContainsFunc(s.read(parse).effects(), effect.takesAway) })
 }
 
 func (s script) effects() (all []effect) {

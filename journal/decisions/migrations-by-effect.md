@@ -41,6 +41,8 @@ A column beyond those proves that the application did not get that far, and ends
 At first any new column counted. The tester of the fixes then had a file run twice through one more `CREATE TABLE IF NOT EXISTS`, which 0.2 had refused, and through a table that the application made later. Our first thought was to end the doubt for good at that moment. But the next file may drop the column again, so the proof is looked for each time, and a column that a later file takes away is none.
 What the first file adds is no proof for that file: an application's `schema.sql` grows from release to release.
 
+The job begins before the cluster has all of a folder. So the command first tries new files together on each such database, if a later one takes something away. That costs such a run one more call to every database.
+
 A leader of 0.2 would ignore the request to compare. So until cluster version 5, such a database is left alone if any file has a statement that could change rows.
 
 This deleted `rebuild.go` and `harmfulTwice`. Nothing here is on the path of a write, and the two reads were not timed.

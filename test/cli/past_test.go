@@ -132,3 +132,17 @@ func TestAnExportKeepsWithdrawalsAndSuspensions(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterMigrateTakesNoColumnForProofThatItAlsoDrops(t *testing.T) {
+	t.Parallel()
+	o, dir := operator{t, harness.Start(t, harness.Options{Nodes: 1}).Nodes[0]}, t.TempDir()
+	o.want(0, line("db create acme"))
+	o.want(0, line("sql acme", inCents))
+	write(t, dir, "1_tables.sql", "CREATE TABLE IF NOT EXISTS invoices (amount)")
+	o.want(0, line("migrate", dir))
+	write(t, dir, "2_cents.sql", "ALTER TABLE invoices ADD done; UPDATE invoices SET amount = amount * 100")
+	write(t, dir, "3_tidy.sql", "ALTER TABLE invoices DROP done")
+	o.want(1, line("migrate", dir), "nothing was changed", "acme", "2_cents", "--applied-through")
+	o.want(0, line("migrate --applied-through 3", dir))
+	o.wantAmounts(map[string]string{"acme": "25000\n"})
+}
