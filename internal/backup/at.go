@@ -15,11 +15,11 @@ type Bookmark struct {
 	Branch uint16
 }
 
+// indexBits are the low bits of a bookmark's second number. The Branch is above them, so that every release parses it.
+const indexBits = 48
+
 func (b Bookmark) String() string {
-	if b.Branch != 0 {
-		return fmt.Sprintf("%016x-%d-%04x", b.Group, b.Index, b.Branch)
-	}
-	return fmt.Sprintf("%016x-%d", b.Group, b.Index)
+	return fmt.Sprintf("%016x-%d", b.Group, uint64(b.Branch)<<indexBits|b.Index)
 }
 
 // Bookmark returns that of a state in the archive.
@@ -52,7 +52,9 @@ func ParseAt(text string) (at At, err error) {
 	if text = strings.TrimSpace(text); text == "" {
 		return at, nil
 	}
-	fmt.Sscanf(text, "%x-%d-%x", &at.Bookmark.Group, &at.Bookmark.Index, &at.Bookmark.Branch)
+	var group, number uint64
+	fmt.Sscanf(text, "%x-%d", &group, &number)
+	at.Bookmark = Bookmark{group, number & (1<<indexBits - 1), uint16(number >> indexBits)}
 	if at.Bookmark.Group != 0 && at.Bookmark.String() == strings.ToLower(text) {
 		return at, nil
 	}

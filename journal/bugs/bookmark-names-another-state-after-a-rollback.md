@@ -8,9 +8,9 @@ Status: fixed
 
 **Cause.** A bookmark was a group and an index, and the group gave its indexes again.
 
-**Fix.** An archive that a cluster begins after it has left one in conflict has a random branch, which ends its bookmarks. It takes no bookmark with another.
-A checksum in every bookmark was passed over, since the command of 0.2 refuses any other form. So a rollback that no archive could show, as to before the backup was started, still goes unnoticed.
+**Fix.** An archive that a cluster begins after it has left one in conflict has a random branch, which is in the high bits of its bookmarks' second number. As a third part it was refused by the command of 0.2. It takes no bookmark with another.
+A checksum in every bookmark was passed over, since `backup export` of 0.2 would then find none of them. So a rollback that no archive could show, as to before the backup was started, still goes unnoticed.
 
 **Test.** `TestABookmarkOfAHistoryThatWasRolledBackNamesNoOtherState` in `test/backup`.
 
-**Cost.** In such a cluster, bookmarks need the command of 0.3.
+**Cost.** Such bookmarks are longer.

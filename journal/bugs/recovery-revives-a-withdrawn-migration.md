@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A recovery first retires every name that any catalog has withdrawn, and makes every hold that any has. After a stop, holds and withdrawals are added to the last archive, until a revocation marks that as outdated. Marking it for them too was built first, but a hold then cost every database its tokens. Where the last restrictions are not known, it installs no migration at all.
 
-The tester of these fixes found two more ways, which are mended too: the withdrawal was made by a cluster that had itself been recovered from the archive, or the one object that told of it was lost. Such objects are now written twice.
+The tester of these fixes found two more ways, which are mended too: the withdrawal was made by a cluster that had itself been recovered from the archive, or the one object that told of it was lost. Such objects are now written twice. And if that cluster has left its last archive in the bucket, nothing is taken to be known.
 
 **Test.** `restriction_test.go` in `test/backup`.
 

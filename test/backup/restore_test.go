@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -185,4 +186,17 @@ func TestNobodySeesAMixtureWhileRestoresAreInterrupted(t *testing.T) {
 		}
 	}
 	s.Eventually("the replicas agree", func() error { return s.node().Verify("acme") })
+}
+
+func TestOneBrokenDownloadOfThePresentEndsNoRestore(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	empty := s.bookmark("acme")
+	s.exec("acme", insert)
+	s.bookmark("acme")
+	var downloads atomic.Int64
+	s.bucket.BreakGet(func(key string) bool { return strings.HasSuffix(key, ".base") && downloads.Add(1) == 2 })
+	s.want(0, "Restored", "db restore acme --at", empty)
 }

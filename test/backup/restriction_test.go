@@ -137,3 +137,19 @@ func TestARecoveryHeedsWhatAnEarlierRecoverysClusterHasForbidden(t *testing.T) {
 	s.wantAccess("acme", old, false)
 	s.want(1, "withdrawn", "migrate", emptyingFolder(t, 2))
 }
+
+func TestARecoveryKeepsNoTokenThatASuccessorMayHaveRevokedElsewhere(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	leaked, first := s.token("acme"), s.awaitSaved().Archive
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", first)
+	s.start()
+	s.want(0, "", "backup stop")
+	s.want(0, "", "db revoke acme")
+	s = s.destroy()
+	s.want(3, "needs new tokens", "backup recover --lost-at unknown --from", first)
+	s.wantAccess("acme", leaked, false)
+}

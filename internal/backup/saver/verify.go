@@ -78,7 +78,7 @@ func verifyOrder(a, b *database) int {
 
 // Secure returns nil once all of a database so far has been read back, after it has been saved anew if need be.
 func (s *Saver) Secure(ctx context.Context, group uint64) error {
-	const attempts = 3
+	const attempts = 4
 	err := errors.New("it cannot be saved now")
 	d, present := s.sight(group)
 	for i := 0; i < attempts && d != nil; i++ {
@@ -94,8 +94,8 @@ func (s *Saver) Secure(ctx context.Context, group uint64) error {
 		if cancel(); !saved {
 			break
 		}
-		if _, err := s.verify(ctx, d, time.Now(), false); err != nil {
-			return err
+		if _, err = s.verify(ctx, d, time.Now(), false); err != nil { // a download may have broken off
+			continue
 		}
 		s.mu.Lock()
 		found := d.lost

@@ -51,27 +51,30 @@ func (q Request) times() (at backup.At, lostAt time.Time, err error) {
 	return at, lost.Time, nil
 }
 
-// readRecord precedes all listings. Beside a cluster that may be alive, it waits until that has covered the recovery's
-// time, or has shown that it is not lost at all.
-func (r *recovery) readRecord(ctx context.Context) (err error) {
-	awaited := r.at.Time
-	if r.lacksTimeOfLoss() {
-		awaited = r.Started
-	}
-	if r.record, err = r.from.Record(ctx); err != nil {
-		return err
-	}
-	first := r.record.Latest()
-	for ; err == nil && r.record.MayYetCover(awaited); r.record, err = r.from.Record(ctx) {
-		if !work.Sleep(ctx, lookEvery) {
-			return ctx.Err()
+// awaitRecord returns the archive's, once a cluster that may be alive has had the time to cover a moment.
+func (r *recovery) awaitRecord(ctx context.Context, t time.Time) (*backup.Record, error) {
+	for {
+		record, err := r.from.Record(ctx)
+		if err != nil || !record.MayYetCover(t) {
+			return record, err
+		} else if !work.Sleep(ctx, lookEvery) {
+			return nil, ctx.Err()
 		}
 	}
-	r.listed, r.rehearses = time.Now(), err == nil && (r.record.Latest().After(first) || first.After(r.Started))
-	return err
 }
 
-func (r *recovery) lacksTimeOfLoss() bool { return r.at.Latest() && r.request.LostAt == "" }
+// checkTimeOfLoss notes that it is lacking, unless the cluster is seen to be alive, as in a rehearsal.
+func (r *recovery) checkTimeOfLoss(ctx context.Context) error {
+	if !r.at.Latest() || r.request.LostAt != "" {
+		return nil
+	}
+	now, err := r.awaitRecord(ctx, r.listed)
+	if err == nil && !now.Latest().After(r.record.Latest()) {
+		r.note("it is not known until when the cluster ran, and its last writes may be missing; repeat this with "+
+			"--lost-at TIME, or with --lost-at %s to take the archive as it is", LostAtUnknown)
+	}
+	return err
+}
 
 // checkEnding settles up to when the databases must be saved, and notes what keeps the archive from showing that they are.
 // It is given the lists of the recovery's time, and the latest.
@@ -99,10 +102,6 @@ func (r *recovery) checkEnding(ctx context.Context, lists, latest []*backup.List
 		r.needed = r.lostAt.Add(-silenceAllowed)
 	case r.at.Latest() && r.record.Kept:
 		r.needed = r.record.LastAlive(view).Add(-silenceAllowed)
-	}
-	if r.lacksTimeOfLoss() && !r.rehearses {
-		r.note("it is not known until when the cluster ran, and any write after %s would be missing; repeat this with "+
-			"--lost-at TIME, or with --lost-at %s to take the archive as it is", alive.Format(time.RFC3339), LostAtUnknown)
 	}
 	switch needed := r.needed.UTC().Format(time.RFC3339Nano); {
 	case !whole.Before(r.needed):

@@ -87,10 +87,8 @@ type recovery struct {
 	sequels           []sequel
 	// outdated says that the cluster has left the archive.
 	outdated bool
-	// rehearses says that the archive has been seen to grow, so that its cluster is alive.
-	rehearses bool
-	request   Request
-	record    *backup.Record
+	request  Request
+	record   *backup.Record
 	// lostAt is zero unless the operator has given a time. All writes before needed must be in the archive.
 	lostAt, needed time.Time
 
@@ -184,7 +182,8 @@ func (b *Backup) Recover(ctx context.Context, q Request) (*Recovery, error) {
 
 // prepare installs what must be in force before any database is: holds, withdrawals and revocations.
 func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
-	if err := r.readRecord(ctx); err != nil {
+	record, err := r.awaitRecord(ctx, r.at.Time)
+	if r.record, r.listed = record, time.Now(); err != nil {
 		return nil, unreadable(err)
 	}
 	lists, err := r.from.Lists(ctx, r.at.Time)

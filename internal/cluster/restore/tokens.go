@@ -76,7 +76,26 @@ func (r *recovery) findSequels(ctx context.Context, latest []*backup.List) (miss
 			r.sequels = append(r.sequels, s)
 		}
 	}
-	return missed, nil
+	unfollowed, err := leavesOff(ctx, r.sequels)
+	return missed || unfollowed, err
+}
+
+// leavesOff reports whether a cluster that has run in the place of the recovered one has gone on elsewhere.
+func leavesOff(ctx context.Context, sequels []sequel) (bool, error) {
+	for i, s := range sequels {
+		followed := s.own || !s.outdated
+		for _, next := range sequels[i+1:] {
+			same, err := next.SameCluster(ctx, s.Archive)
+			if err != nil {
+				return false, err
+			}
+			followed = followed || same && rootParts(next.lists) != nil
+		}
+		if !followed {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // findLaterMigrations gathers all that the cluster and its successors have saved of them since, beginning with the archive's last list.

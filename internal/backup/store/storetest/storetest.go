@@ -57,6 +57,7 @@ type Bucket struct {
 	// Puts counts the uploads that have reached the server.
 	Puts atomic.Int64
 
+	breakGet               atomic.Pointer[func(key string) bool]
 	fault                  atomic.Int32
 	onPut, onGet, afterGet atomic.Pointer[func(key string)]
 }
@@ -72,6 +73,12 @@ func Start(t testing.TB) *Bucket {
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if wait := b.afterGet.Load(); wait != nil && r.Request.Method == http.MethodGet {
 			(*wait)(r.Request.URL.Path)
+		}
+		if choose := b.breakGet.Load(); choose != nil && r.Request.Method == http.MethodGet && (*choose)(r.Request.URL.Path) {
+			r.Body = struct {
+				io.Reader
+				io.Closer
+			}{io.LimitReader(r.Body, 8), r.Body}
 		}
 		return nil
 	}
@@ -121,6 +128,9 @@ func (b *Bucket) OnGet(wait func(key string)) { b.onGet.Store(&wait) }
 
 // AfterGet has each download wait for a function once the server has answered it.
 func (b *Bucket) AfterGet(wait func(key string)) { b.afterGet.Store(&wait) }
+
+// BreakGet has the downloads that a function chooses end after their first bytes.
+func (b *Bucket) BreakGet(choose func(key string) bool) { b.breakGet.Store(&choose) }
 
 func (b *Bucket) misbehave(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
