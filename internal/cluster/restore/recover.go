@@ -318,6 +318,9 @@ func (r *recovery) run(ctx context.Context, lists []*backup.List) {
 	if err == nil {
 		err = r.noteWhole(ctx)
 	}
+	if err == nil {
+		err = r.checkTimeOfLoss(ctx)
+	}
 	if err != nil {
 		r.note("it has stopped, and resumes if it is repeated: %v", err)
 	}
