@@ -7,6 +7,9 @@ SIGUSR1 has the same gap, but Go's runtime drops it until a handler is set. Sent
 
 **Cause.** `main` sets its handlers only after Go's runtime has started and `tuneProcess` has executed the program again. The data directory is not open by then. Setting them sooner would narrow the gap, but not close it.
 
+**What was tried.** The handlers were set straight after that second start, before the heap is tuned. Of 32 nodes that were signalled 24 to 69 ms after their start, on three CPUs of a busy machine, 28 died of it, against 29 before.
+Nearly all of the gap is Go's two starts, so that was not kept.
+
 **Why no fix is possible.** `execve` resets every handler, and a process can be signalled from then on, before its first instruction. Only its parent can have the signal blocked or ignored by then.
 A static program whose first system call blocks SIGTERM, and whose second exits with 75, was started and signalled as the test does it. It died of the signal in 396 runs of 1,000.
 Such an end is never taken for exit 0, and no file has been touched.

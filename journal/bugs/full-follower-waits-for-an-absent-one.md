@@ -20,3 +20,5 @@ But Raft confirms no read until then, so it needs a quorum check of our own, and
 
 **Test.** `sim.TestADatabaseIsReadAfterRestartsBesideAFullDisk`, which is expected to fail. A fix must also pass `sim.TestNoFollowerSkipsWhileAnAbsentOneHasNoFile` and
 `sim.TestNoFollowerSkipsOnWhatItHeardBeforeARestart`.
+
+That untried way would mend less than it seems, by reading. A commit index that came without an entry is not synced, so a leader that has just restarted need not know that its last write is committed. It can learn that only from C, which lacks the write.
