@@ -23,6 +23,11 @@ const headsPrefix = "heads/"
 // A Head is where a group's history ends: the indexes of its last change, and of its last document.
 type Head struct{ Group, File, Document uint64 }
 
+// Furthest returns it with the later of its own indexes and another's.
+func (h Head) Furthest(other Head) Head {
+	return Head{h.Group, max(h.File, other.File), max(h.Document, other.Document)}
+}
+
 // PutHeads replaces a node's.
 func (a Catalog) PutHeads(ctx context.Context, node string, heads []Head) error {
 	data, _ := binary.Append([]byte{format.Coverage}, binary.BigEndian, heads) // its fields have fixed sizes
@@ -64,8 +69,7 @@ func (r *Record) readHeads(ctx context.Context, a Catalog) error {
 			defer mu.Unlock()
 			read[item.Name] = true
 			for _, h := range heads {
-				other := r.heads[h.Group]
-				r.heads[h.Group] = Head{h.Group, max(h.File, other.File), max(h.Document, other.Document)}
+				r.heads[h.Group] = h.Furthest(r.heads[h.Group])
 			}
 			return err
 		})

@@ -28,6 +28,7 @@ The figures are computed, and only the chosen option was built. `internal/backup
 - That the store's clock could always cap what a fast node claims. A tester's store was two minutes slow, and a sound archive was called short. The coverage is now dated by the median of the nodes' clocks, and the store's counts only if that lies in the future, or after the loss.
 - That writing the coverage was harmless. It began an archive anew that had just been deleted, so that `--from` found two. The key is now read first.
 - That what the nodes have saved stays saved. After a rollback of the bucket, the next coverage vouched for what the nodes had not yet missed. The writer now reads the last coverage first. If that is older than one which any node has saved, all look for their chains again, and nothing is covered until they have.
+- That a node could just save the heads that it sees. After a restart it saw a history that had lost its end, and wrote the trace of that over. Heads now never fall, and outlast a change of leader by an hour.
 - That the 16 indexes in the beat could go at once. A cluster at version 4 saves no heads, and was left with neither.
 - That any later archive of the same cluster makes a recovery short. One that was begun in conflict may be a clone's.
 

@@ -3,56 +3,98 @@ package saver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
 )
 
-// headsEvery is how often a node saves its heads, if they have changed.
-const headsEvery = 2 * packEvery
+const (
+	// headsEvery is how often a node saves its heads, if they have changed.
+	headsEvery = 2 * packEvery
+	// headsLast is how long it keeps that of a database which it has ceased to lead. The next leader may not know of a loss.
+	headsLast = time.Hour
+)
 
-// saveHeads also reads them back, every watchAtRestEvery and whenever the store is in question.
-func (s *Saver) saveHeads(ctx context.Context) {
-	var saved []backup.Head
-	var checkedAt time.Time
-	for a := s.archive.Catalog(); sleep(ctx, headsEvery) && s.await(ctx, s.mayWrite); {
-		began := time.Now()
-		heads, questioned := s.heads(checkedAt)
-		unchanged := !checkedAt.IsZero() && slices.Equal(heads, saved)
-		if !s.o.allowsFifth() || unchanged && !questioned {
-			continue
-		}
-		if s.attempt(savingHeads, func() error {
-			if unchanged {
-				if there, err := a.HeadsOf(ctx, s.o.Node); err == nil && slices.Equal(there, heads) {
-					return nil
-				}
-			}
-			if unchanged || checkedAt.IsZero() { // an idle node would begin an archive anew that has been deleted
-				if err := a.CheckKey(ctx, s.o.Secret); err != nil {
-					return err
-				}
-			}
-			return a.PutHeads(ctx, s.o.Node, heads)
-		}) == nil {
-			saved, checkedAt = heads, began
-			s.update(func() { s.hasHeads = true })
+// A headKeeper is the one goroutine that saves the node's heads. None ever falls, also across a restart: a history that
+// ends earlier than it did has lost something.
+type headKeeper struct {
+	*Saver
+	known     map[uint64]knownHead // nil until the archive's have been read
+	saved     []backup.Head
+	checkedAt time.Time // when the archive was last known to have those
+}
+
+type knownHead struct {
+	backup.Head
+	ledAt time.Time
+}
+
+func (k *headKeeper) run(ctx context.Context) {
+	for sleep(ctx, headsEvery) && k.await(ctx, k.mayWrite) {
+		if k.o.allowsFifth() {
+			k.attempt(savingHeads, func() error { return k.save(ctx) })
 		}
 	}
 }
 
-// heads returns those of the databases that it leads, in order, and whether what the store had at a time is in question.
-func (s *Saver) heads(checkedAt time.Time) (heads []backup.Head, questioned bool) {
-	s.mu.Lock()
-	for _, d := range s.databases {
-		heads = append(heads, backup.Head{Group: d.Group, File: d.head.Index, Document: d.document.To.Index})
+// save reads unchanged heads back every watchAtRestEvery, and whenever the store is in question.
+func (k *headKeeper) save(ctx context.Context) error {
+	a, began := k.archive.Catalog(), time.Now()
+	k.mu.Lock()
+	questioned := slices.ContainsFunc([]time.Time{k.alarmedAt, k.verifyFrom, k.sampledAt, began.Add(-watchAtRestEvery)}, k.checkedAt.Before)
+	k.mu.Unlock()
+	missing := false
+	if questioned {
+		there, err := a.HeadsOf(ctx, k.o.Node)
+		if missing = errors.Is(err, backup.ErrDamaged) || errors.Is(err, store.ErrRefused); missing { // as some stores say
+			err = a.CheckKey(ctx, k.o.Secret) // or an idle node would begin an archive anew that has been deleted
+		}
+		if err != nil {
+			return err
+		}
+		if k.saved = there; k.known == nil {
+			k.known = map[uint64]knownHead{}
+			k.raise(there)
+		}
 	}
-	questioned = slices.ContainsFunc([]time.Time{s.alarmedAt, s.verifyFrom, s.sampledAt, time.Now().Add(-watchAtRestEvery)}, checkedAt.Before)
-	s.mu.Unlock()
-	slices.SortFunc(heads, func(a, b backup.Head) int { return cmp.Compare(a.Group, b.Group) })
-	return heads, questioned
+	if heads := k.current(); missing || !slices.Equal(heads, k.saved) {
+		if err := a.PutHeads(ctx, k.o.Node, heads); err != nil {
+			return err
+		}
+		k.saved, questioned = heads, true
+	}
+	if questioned {
+		k.checkedAt = began
+		k.update(func() { k.hasHeads = true })
+	}
+	return nil
+}
+
+func (k *headKeeper) raise(heads []backup.Head) {
+	now := time.Now()
+	for _, h := range heads {
+		k.known[h.Group] = knownHead{h.Furthest(k.known[h.Group].Head), now}
+	}
+}
+
+// current returns them in order.
+func (k *headKeeper) current() (heads []backup.Head) {
+	k.mu.Lock()
+	for _, d := range k.databases {
+		heads = append(heads, backup.Head{Group: d.Group, File: cmp.Or(d.head.Changed, d.head.Index), Document: d.document.To.Index})
+	}
+	k.mu.Unlock()
+	k.raise(heads)
+	maps.DeleteFunc(k.known, func(_ uint64, h knownHead) bool { return time.Since(h.ledAt) > headsLast })
+	heads = heads[:0]
+	for _, group := range slices.Sorted(maps.Keys(k.known)) {
+		heads = append(heads, k.known[group].Head)
+	}
+	return heads
 }
 
 // LastSaved returns the indexes up to which some tenants are saved, by group: those whose last saved change is latest.

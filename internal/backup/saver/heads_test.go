@@ -207,3 +207,23 @@ func TestAnIdleNodeSavesItsHeadsAgainIfTheyAreLost(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartLeavesTheTraceOfALostLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		g := w.groups[0]
+		w.set(func() { w.fifth = true })
+		w.writeForGood(g)
+		time.Sleep(regroupAfter + 2*watchEvery)
+		end := time.Now()
+		w.cover()
+		for _, path := range append(w.objects(".log"), w.objects("/marker-log")...) {
+			must(t, os.Remove(path))
+		}
+		w.set(func() { w.stuck = true })
+		w.restart(0)
+		if time.Sleep(time.Minute); w.givesPresent(g, end) {
+			t.Error("it has been mended")
+		}
+	})
+}

@@ -243,7 +243,7 @@ func (s *Saver) Run(ctx context.Context) {
 	go s.readBackDeleted(ctx)
 	go s.tendRemains(ctx)
 	go s.sweepRest(ctx)
-	go s.saveHeads(ctx)
+	go (&headKeeper{Saver: s}).run(ctx)
 	go s.releaseFollowers(ctx)
 	go s.keepReserve(ctx)
 	light, bases := newWorkerPool((*database).nextLightJob), newWorkerPool((*database).nextBaseJob)

@@ -316,10 +316,10 @@ func (r *recovery) run(ctx context.Context, lists []*backup.List) {
 	r.Log.Info("recovering from a backup", "from", r.From)
 	err := r.recoverAll(ctx, lists)
 	if err == nil {
-		err = r.noteWhole(ctx)
+		err = r.checkTimeOfLoss(ctx)
 	}
 	if err == nil {
-		err = r.checkTimeOfLoss(ctx)
+		err = r.noteWhole(ctx)
 	}
 	if err != nil {
 		r.note("it has stopped, and resumes if it is repeated: %v", err)
