@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/feed"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
@@ -161,11 +162,51 @@ func (t *tables) widen(database, table string, needed []column) error {
 		}
 	}
 	if len(columns) > maxColumns {
-		if columns, err = t.makeRoom(database, table, columns, needed); err != nil {
+		live, err := t.makeRoom(database, table, slices.Clone(columns), needed)
+		if err != nil {
+			return err
+		}
+		isLive := byName(live)
+		for i := 0; len(columns) > maxColumns; i++ { // the last, which is new, takes the place of a dead one
+			if _, kept := isLive[sqltext.Upper(columns[i].Name)]; !kept {
+				columns[i], columns = columns[len(columns)-1], columns[:len(columns)-1]
+			}
+		}
+	}
+	defer func(began time.Time) { t.widening.Add(int64(time.Since(began))) }(time.Now())
+	return t.redefine(table, present, columns)
+}
+
+// loosen takes away at once all the types that some migrations will, since each time may cost a pass over the table.
+func (t *tables) loosen(database string, commits []commit) error {
+	types := map[string]map[string]feed.Type{} // by table, and by column in upper case
+	for _, c := range commits {
+		for _, a := range c.altered {
+			if types[a.table] == nil {
+				types[a.table] = map[string]feed.Type{}
+			}
+			for _, altered := range a.columns {
+				name := sqltext.Upper(columnName(altered.Name))
+				types[a.table][name] = shared(cmp.Or(types[a.table][name], altered.Type), altered.Type)
+			}
+		}
+	}
+	for table, theirs := range types {
+		present, _, err := t.columnsOf(table)
+		var needed []column
+		for _, c := range present {
+			if other, isNeeded := theirs[sqltext.Upper(c.Name)]; isNeeded && !actAlike(c.Type, other) {
+				needed = append(needed, column{Name: c.Name, Type: other})
+			}
+		}
+		if err == nil && len(needed) > 0 {
+			err = t.widen(database, table, needed)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return t.redefine(table, present, columns)
+	return nil
 }
 
 func (t *tables) hasFewRows(table string) (bool, error) {
@@ -173,26 +214,38 @@ func (t *tables) hasFewRows(table string) (bool, error) {
 	return !many, err
 }
 
-// redefine gives a table other columns, if they differ. It leaves the rows as they are stored, unless a column goes, or stops
-// being REAL and has its whole numbers stored as integers.
+// redefine gives a table other columns, if they differ. Unless they are fewer, each is in its place, or in that of one which
+// has only NULLs. It then leaves the rows as they are stored, since a copy would give each a byte for every column.
 func (t *tables) redefine(table string, present, columns []column) error {
-	moves, retypes := len(columns) < len(present), false
-	for i := 0; i < len(present) && !moves; i++ {
-		was, now := present[i], columns[i]
-		retypes = retypes || !actAlike(was.Type, now.Type)
-		moves = was.Name != now.Name || affinityOf(was.Declared) == "REAL" && affinityOf(now.Declared) != "REAL"
-	}
-	if !moves && !retypes && len(columns) == len(present) {
+	same := func(a, b column) bool { return a.Name == b.Name && actAlike(a.Type, b.Type) }
+	if slices.EqualFunc(present, columns, same) {
 		return nil
-	} else if few, err := t.hasFewRows(table); err != nil {
-		return err
-	} else if few || moves {
-		return t.rebuild(table, present, columns)
 	}
-	return t.editSchema(table, columns, retypes)
+	// A database may spell the name otherwise, and SQLite drops a table's row by the name in its SQL.
+	err := t.query("SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE",
+		func(row []driver.Value) { table = row[0].(string) }, table)
+	few, failed := t.hasFewRows(table)
+	if err = cmp.Or(err, failed); err != nil {
+		return err
+	} else if few || len(columns) < len(present) {
+		return t.rebuild(table, present, columns)
+	} else if err := t.editSchema(table, columns, !slices.EqualFunc(present, columns[:len(present)], same)); err != nil {
+		return err
+	}
+	var sets, stored []string // a REAL column stores its whole numbers as integers
+	for i, was := range present {
+		if name := sqltext.Quoted(was.Name); was.Name == columns[i].Name && affinityOf(was.Declared) == "REAL" && affinityOf(columns[i].Declared) != "REAL" {
+			sets = append(sets, fmt.Sprintf("%s = iif(typeof(%[1]s) = 'integer', CAST(%[1]s AS REAL), %[1]s)", name))
+			stored = append(stored, "typeof("+name+")")
+		}
+	}
+	if len(sets) == 0 {
+		return nil
+	}
+	return t.define("UPDATE main." + sqltext.Quoted(table) + " SET " + strings.Join(sets, ", ") + " WHERE 'integer' IN (" + strings.Join(stored, ", ") + ")")
 }
 
-// editSchema follows https://sqlite.org/lang_altertable.html#otheralter, for a change that affects no stored row.
+// editSchema follows https://sqlite.org/lang_altertable.html#otheralter, for a change that moves no stored value.
 func (t *tables) editSchema(table string, columns []column, reindex bool) error {
 	var version int64
 	var afterwards []string
@@ -204,7 +257,7 @@ func (t *tables) editSchema(table string, columns []column, reindex bool) error 
 			}, table)
 	}
 	if err = cmp.Or(err, t.define("PRAGMA writable_schema = ON")); err == nil {
-		_, err = t.conn.Exec("UPDATE main.sqlite_schema SET sql = ? WHERE type = 'table' AND name = ? COLLATE NOCASE",
+		_, err = t.conn.Exec("UPDATE main.sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
 			[]driver.Value{createTable(table, columns), table})
 	}
 	if err == nil {
@@ -251,15 +304,15 @@ func (t *tables) makeRoom(database, table string, columns, needed []column) ([]c
 		if err != nil {
 			return nil, err
 		}
-		users := map[string][]string{} // up to two of each column's, by its name in upper case
-		err = t.query("SELECT min(name), max(name), schema FROM "+placesTable+" WHERE schema NOT NULL GROUP BY schema", func(row []driver.Value) {
+		users := map[string][]string{} // up to two others of each column's, by its name in upper case
+		err = t.query("SELECT min(name), max(name), schema FROM "+placesTable+" WHERE schema NOT NULL AND name != ? GROUP BY schema", func(row []driver.Value) {
 			for name, theirs := range all[row[2].(string)] {
 				for i := 0; i < len(theirs) && sqltext.SameName(name, table); i++ {
 					c := sqltext.Upper(theirs[i].Name)
 					users[c] = slices.Compact(append(users[c][:min(len(users[c]), 2)], row[0].(string), row[1].(string)))
 				}
 			}
-		})
+		}, database)
 		own := map[string]int{}
 		columns = slices.DeleteFunc(columns, func(c column) bool {
 			_, isWanted := wanted[sqltext.Upper(c.Name)]

@@ -91,7 +91,7 @@ func (h *history) disturb(name string) {
 	}
 	switch n := h.rng.IntN(20); {
 	case h.firms[name] == nil:
-		h.commit(name, "CREATE TABLE t(id INTEGER PRIMARY KEY, a "+declared()+", b "+declared()+", pad)")
+		h.commit(name, "CREATE TABLE "+[]string{"t", "T"}[h.rng.IntN(2)]+"(id INTEGER PRIMARY KEY, a "+declared()+", b "+declared()+", pad)")
 		h.commit(name, fmt.Sprint(numbers, "INSERT INTO t(id, a) SELECT 100 + i, ", value(), " FROM n LIMIT ", h.rng.IntN(2)*fewRows))
 		h.lives[name] = append(h.lives[name], h.firms[name].group)
 	case n < 2:
@@ -125,6 +125,9 @@ func (h *history) commit(name string, statements ...string) {
 
 // judgeMirror wants a state that each firm has had, and if the mirror claims to be current then the last.
 func (h *history) judgeMirror(current bool) {
+	if current {
+		h.expect("PRAGMA integrity_check", "ok")
+	}
 	for name, states := range h.states {
 		got, want := h.ask(rows+" WHERE _database = ?", name), ""
 		if strings.Contains(got, "no such table") {

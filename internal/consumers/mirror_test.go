@@ -298,12 +298,19 @@ func TestOneTenantsColumnsTakeNoRoomInTheOthersRows(t *testing.T) {
 		f.check(f.mirrorOnce())
 		f.exec("wide", "CREATE TABLE t(cents TEXT, "+columnsNamed("c", 1100)+")")
 		f.check(f.mirrorOnce())
-		f.exec("wide", "ALTER TABLE t DROP c1")
-		f.check(f.mirrorOnce())
+		for _, sql := range []string{
+			"ALTER TABLE t ADD r REAL", "ALTER TABLE t DROP r", "ALTER TABLE t ADD r TEXT",
+			"DROP TABLE t; CREATE TABLE T(" + columnsNamed("d", 1100) + ")", "INSERT INTO T(d1099) VALUES (7)",
+		} {
+			f.exec("wide", strings.Split(sql, "; ")...)
+			f.check(f.mirrorOnce())
+		}
+		f.expect("SELECT count(d1099) || ' ' || sum(cents) FROM t", "1 50005000")
 		f.expect("SELECT page_count < 200 FROM pragma_page_count", "1")
 		f.delete("wide")
 		f.check(f.mirrorOnce())
 		f.expect("SELECT group_concat(name) || (SELECT count(*) FROM t WHERE cents = '7') FROM pragma_table_info('t')", "_database,_key,cents1")
+		f.expect("PRAGMA integrity_check", "ok")
 	})
 }
 
@@ -322,5 +329,20 @@ func TestATableThatCouldNotBeGivenItsTypesIsTriedAgain(t *testing.T) {
 		f.expect("DROP INDEX obstacle", "")
 		time.Sleep(2 * tidyRetry)
 		f.expect("SELECT count(*) FROM t WHERE a = 'a'", "2")
+	})
+}
+
+func TestAPageOfMigrationsCopiesATableOnce(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.exec("acme", "CREATE TABLE t("+strings.ReplaceAll(columnsNamed("c", 30), ",", " REAL,")+" REAL)", numbers+"INSERT INTO t(c0) SELECT i FROM n LIMIT 200")
+		f.exec("other", "CREATE TABLE t(id)")
+		f.check(f.mirrorOnce())
+		before := f.ask("PRAGMA schema_version")
+		for i := range 30 {
+			f.exec("other", fmt.Sprint("ALTER TABLE t ADD c", i, " TEXT"))
+		}
+		f.check(f.mirrorOnce())
+		f.expect("SELECT schema_version - "+before+" < 10 FROM pragma_schema_version", "1")
+		f.expect("SELECT quote(max(c0)) FROM t", "200.0")
 	})
 }

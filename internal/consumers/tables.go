@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database/feed"
@@ -47,6 +48,8 @@ type tables struct {
 	evicted func(database string) // is told of one whose rows a job may have removed, for another's sake
 	untidy  map[string]bool       // the tables that may have columns or lack types, needlessly
 	tidier  work.Bell
+	// widening is the time that widen has taken since the tidier last rested.
+	widening atomic.Int64
 
 	writes map[[2]string]string // by table and columns
 	row    []driver.Value
@@ -108,6 +111,9 @@ func (t *tables) apply(database string, commits []commit) error {
 		return l, err
 	}
 	if slices.ContainsFunc(commits, func(c commit) bool { return len(c.altered) > 0 }) {
+		if err := t.loosen(database, commits); err != nil {
+			return err
+		}
 		return t.relayout(database, each)
 	}
 	_, err := each(nil)

@@ -14,7 +14,8 @@ import (
 )
 
 // Tidying drops the tables and columns that no database has any more, and gives columns the types on which all have come to
-// agree. It may copy a whole table, and any tenant can call for it. So it rests for tidyRest times as long as it has worked.
+// agree. It may copy a whole table, and any tenant can call for it. So it rests for tidyRest times as long as it has worked,
+// or as the work has taken that it would undo.
 const (
 	tidyRest = 9
 	// A transaction begins on no further table after tidyTime.
@@ -32,6 +33,7 @@ func (t *tables) markUntidy(table string) {
 
 func (t *tables) keepTidy(ctx context.Context) {
 	for pause := work.Forever; t.tidier.Wait(ctx, pause); {
+		work.Sleep(ctx, tidyRest*time.Duration(t.widening.Swap(0))) // or a tenant could have that done again at once
 		if pause = work.Forever; t.tidyAll(ctx, tidyRest) != nil {
 			pause = tidyRetry
 			work.Sleep(ctx, tidyRetry/10)

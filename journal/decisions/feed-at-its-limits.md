@@ -33,11 +33,13 @@ A column's affinity converts what is stored, so it is safe only if every source'
 | Option | Outcome |
 |---|---|
 | The first database's type | It changes the others' values |
-| Edit `sqlite_schema` in place | No copy, but a REAL column stores whole numbers as integers, and indexes depend on collations. Not built |
 | `ALTER TABLE` for each column | SQLite reads the whole schema again each time: over a minute for 300 tables of 100 columns |
-| **Copy the table out and back, without any `ALTER`** | Chosen, also for dropping columns and for adding many to a small table |
+| Copy the table out and back, without any `ALTER` | Built first, for all changes. A copy stores a NULL for each column, so one tenant's empty table of 1,100 took the others' 2 MiB to 900 |
+| **Edit `sqlite_schema` in place, and rebuild the user's indexes** | Chosen. A table is still copied if it has few rows, or loses a column. One that stops being REAL has its whole numbers written again, since they were stored as integers |
 
 A type is taken away before the rows that need that. Giving it back and dropping columns can wait, and take a tenth of the time at most, since any tenant can ask for them again and again.
+
+Rows that are written while one tenant keeps a table very wide still take a byte for each of its columns. A share of columns for each database was rejected: the first database of a wide migration would look the same.
 
 ## Holding up the others
 
@@ -51,3 +53,21 @@ A file for each database would end that, and would not be the one file that repo
 
 To refuse while any node is down would have made the command useless when it is needed. To wait until a silent node's knowledge is stale, as revocations do, works only for calls with tokens.
 Asking its mates takes no clock: either one of them tells it, or none hears it, and then it has no majority. It learns of the version from their greeting when it returns.
+
+## What it costs, and what was measured
+
+All on three shared CPUs, with the nodes on them too.
+
+| | Before | Now |
+|---|---|---|
+| The complete list, with 300,000 replicas on a node | Failed at 160,000 | 5.4 s, and 4.3 s the second time |
+| A full feed of 256 MiB | Expired, it could not be read | All of it is read in 21 s, or skipped in 1 s. An export takes 2 s, and a restore 6 |
+| The mirror's memory, when all rows of 40 databases change | 3,507 MiB | 176 MiB |
+| Another's commit, while 150 webhooks hang | About 100 s | 0.6 s at most |
+| The same in the mirror, while a tenant makes 300 tables | Over 60 s | 0.5 s, and 0.9 when it makes them all again |
+| While 411 MiB are copied anew | 6 s, for 435 MB | 0.5 s |
+| While they are copied for the first time | | 3.8 s |
+| The mirror's CPU for 30,000 postings, three times in turn | 1.06, 1.03, 1.11 s | 1.40, 1.53, 1.27 s |
+| A posting's CPU at its leader beyond that without the feed, twice in turn; too noisy to show a difference | 35, 16 µs | 11, 17 µs |
+
+Month end with the feed and the mirror has not been run again.
