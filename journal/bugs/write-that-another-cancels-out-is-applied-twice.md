@@ -20,5 +20,6 @@ Separate transactions that cancel out have always made such a delta, so no forma
 The release of a call, the overtaking of reads and cancellation go by the same flag. A call that changes no row may still run again: it saw some state, changed none, and nobody has its first answer.
 
 **Test.** `database.TestWritesThatCancelOutInASharedTransactionHaveReceipts`. The simulator has no SQL, and so could not have shown it.
+The recorder now sends such pairs (`-transfers`). In 40 s of reset connections it found 80 wrong balances with release 0.2, and none with the fix.
 
 **Cost.** A turn of shared calls that only set rows to the values that they had now waits for the log, and not for a round of heartbeats.

@@ -47,7 +47,7 @@ var profiles = map[string]string{
 	"tenants":  "-faults=" + network + "link,link,pause,kill,restart,slow,stall -ledgers=8 -cancel=2",
 	"hasty":    "-faults=" + crashes + network + power + "slow,wipe -dead-after=3s -key-lifetime=1s -ledgers=12",
 	"names":    "-faults=restart,restart,kill,kill,pause,isolate,link," + power + "power,wipe -ledgers=8 -names=40 -diaries=0",
-	"posts":    "-faults=" + crashes + network + "power-all,kill-all,slow -ledgers=8 -ours=25 -bursts=97 -fail=2000 -pause=5 -diaries=0",
+	"posts":    "-faults=" + crashes + network + "power-all,kill-all,slow -ledgers=8 -ours=25 -bursts=97 -transfers=8 -fail=2000 -pause=5 -diaries=0",
 	"bucket":   "-faults=" + buckets + buckets + crashes + "isolate,kill-all,wipe -s3 -hold=20 -ledgers=6 -clients=12 -diaries=4 -archivists=4 -bulk=1 -log-limit=128MiB -disk=1024",
 	"rescue":   "-faults=rescue-lost,rescue-emptied,rescue-restored -ledgers=40 -clients=16 -names=0 -diaries=0 -archivists=0 -bulk=1",
 	"starts":   "-faults=start-then-kill -ledgers=12 -clients=12 -bulk=1",
@@ -76,6 +76,7 @@ var (
 	blindShare  = flag.Int("blind", 0, "operations in 1,000, up to 350, that send transactions without acting on answers")
 	oursShare   = flag.Int("ours", 30, "operations in 100 that use Flotilla's own clients")
 	burstShare  = flag.Int("bursts", 25, "of the others in 100, those that are bursts of small writes")
+	transfers   = flag.Int("transfers", 0, "clients whose writes cancel out")
 	failOneIn   = flag.Int("fail", 400, "one in so many of those writes fails, and one is slow")
 	pause       = flag.Int("pause", 30, "the most milliseconds between a client's operations")
 	bulkMB      = flag.Int("bulk", 5, "megabytes in the largest transaction")
@@ -277,6 +278,9 @@ func run() {
 	for i := range *names {
 		launch(func(r *rand.Rand) { owner(r, fmt.Sprint("name", i)) })
 		launch(onlooker)
+	}
+	for i := range *transfers {
+		launch(func(r *rand.Rand) { transferrer(r, fmt.Sprint("till", i)) })
 	}
 	launch(migrator)
 	for range *names / 4 {
