@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -345,4 +346,14 @@ func TestAPageOfMigrationsCopiesATableOnce(t *testing.T) {
 		f.expect("SELECT schema_version - "+before+" < 10 FROM pragma_schema_version", "1")
 		f.expect("SELECT quote(max(c0)) FROM t", "200.0")
 	})
+}
+
+func TestOnlyTheIndexesOnARetypedColumnAreRebuilt(t *testing.T) {
+	present := []column{parseColumn(`"a" "INT"`), parseColumn(`"b" "INT"`), parseColumn("twice AS (2 * once)"), parseColumn("once AS (A)")}
+	columns := slices.Clone(present)
+	columns[0].Declared = ""
+	names := affected(present, columns)
+	if !namesAny("CREATE INDEX i ON t(twice)", names) || !namesAny(`CREATE INDEX i ON t(b) WHERE "A" = '1'`, names) || namesAny("CREATE INDEX i ON t(b)", names) {
+		t.Errorf("the columns %q are affected", names)
+	}
 }

@@ -100,11 +100,7 @@ func (t *tables) survey() (sources map[string][][]column, objects []map[string]b
 		}
 	}
 	err = t.query("SELECT sql FROM main.sqlite_schema WHERE type != 'table' AND sql NOT NULL AND tbl_name != ?", func(row []driver.Value) {
-		words := map[string]bool{}
-		for w := sqltext.Words(row[0].(string)); len(w) > 0; {
-			words[sqltext.Upper(w.Name())] = true
-		}
-		objects = append(objects, words)
+		objects = append(objects, wordsOf(row[0].(string)))
 	}, placesTable)
 	return sources, objects, err
 }

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `consumers.TestTheMirrorComparesAsItsSourcesDo`, `TestAMirrorWithoutTypesGetsThem`.
 
-**Cost.** A change of type rebuilds the user's indexes on that table, and losing REAL rewrites its whole numbers. Before version 5, each migration copies its database.
+**Cost.** A change of type rebuilds the user's indexes on that column, and losing REAL rewrites its whole numbers. Before version 5, each migration copies its database.
