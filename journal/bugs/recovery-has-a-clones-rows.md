@@ -10,8 +10,8 @@ Status: fixed
 
 **Fix.** A node that has been the writer and then finds a conflict marks the archive as contested, and a recovery or export from it exits 3. If the original never returns, the copy is the cluster.
 
-At first a directory that was put back in place marked the archive too, since its note of the place admitted it. A note that has been copied now counts as none. A rollback by the file system itself still keeps it.
+At first a directory that was put back in place marked the archive too, since its note of the place admitted it. A node that knows its directory to be a copy now deletes that note. Telling a copied note by its times was tried first, and missed `cp -r`. A rollback by the file system itself still keeps it.
 
-**Test.** `TestAClusterThatACloneHasReplacedStopsSaving` in `test/backup`.
+**Test.** `TestAClusterThatACloneHasReplacedStopsSaving` and `TestADirectoryThatIsPutBackInPlaceMarksNoArchive` in `test/backup`.
 
 **Cost.** Starting the old disks of a cluster that was moved marks its archive too. Replacing the archive ends that.

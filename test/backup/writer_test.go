@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -241,4 +242,27 @@ func TestACopyWithoutItsRootIsNotAdmitted(t *testing.T) {
 			t.Error("it has been admitted")
 		}
 	}
+}
+
+func TestADirectoryThatIsPutBackInPlaceMarksNoArchive(t *testing.T) {
+	t.Parallel()
+	s, snapshot := newSite(t, 1), t.TempDir()
+	n := s.Nodes[0]
+	s.create("acme")
+	s.start()
+	s.awaitBeat()
+	n.Stop()
+	s.must(exec.Command("cp", "-r", n.Dir+"/.", snapshot).Run())
+	n.Start()
+	s.WaitReady()
+	s.awaitBeat()
+	s.awaitBeat() // the first may repeat the count
+	s.awaitBeat()
+	n.Stop()
+	s.must(exec.Command("find", n.Dir, "-mindepth", "1", "-delete").Run())
+	s.must(exec.Command("cp", "-r", snapshot+"/.", n.Dir).Run())
+	n.Start()
+	s.confirm()
+	s.awaitState("conflict")
+	s.sibling().want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", s.bucket.URL)
 }

@@ -204,6 +204,9 @@ func (b *Backup) Run(ctx context.Context) {
 			}
 		}
 	})
+	if b.Host.Stats().Copied {
+		b.forgetPlaces()
+	}
 	for !b.Served() && b.changed.Wait(ctx, 100*time.Millisecond) {
 	}
 	for ctx.Err() == nil {

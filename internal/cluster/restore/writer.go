@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -97,20 +97,19 @@ func place(dataDir string) []byte {
 	return fmt.Appendln(nil, format.Place, string(bytes.TrimSpace(boot)), stat.Dev, stat.Ino)
 }
 
-// readPlace returns nil for a file that has been put back from a copy, which keeps the time of its last write but not that
-// of its last change.
-func (w *writer) readPlace() []byte {
-	var stat unix.Stat_t
-	if unix.Stat(w.placeFile, &stat) != nil || stat.Ctim.Sec > stat.Mtim.Sec+1 {
-		return nil
+// forgetPlaces is for a directory that has been put back from a copy, with the notes of the one that was there before.
+func (b *Backup) forgetPlaces() {
+	spools, _ := os.ReadDir(filepath.Join(b.o.TempDir, SpoolDir))
+	for _, spool := range spools {
+		if strings.HasSuffix(spool.Name(), placeSuffix) {
+			os.Remove(filepath.Join(b.o.TempDir, SpoolDir, spool.Name()))
+		}
 	}
-	text, _ := os.ReadFile(w.placeFile)
-	return text
 }
 
 // admitAtOnce takes the steps that need neither a peer nor the store.
 func (w *writer) admitAtOnce() bool {
-	last := w.readPlace()
+	last, _ := os.ReadFile(w.placeFile)
 	if w.resumes = len(last) > 0 && bytes.Equal(last, place(w.o.DataDir)); w.resumes {
 		w.admitted.LoadOrStore(w.saving.archive, time.Now())
 	}
@@ -228,7 +227,8 @@ func (w *writer) noteWatched(beat backup.Beat, still time.Duration) {
 
 // watchedSoFar returns the Time of the beat that noteWatched has left, or nil, and how long that had stood still.
 func (w *writer) watchedSoFar() (last *backup.Beat, still time.Duration) {
-	rest, here := bytes.CutPrefix(w.readPlace(), place(w.o.DataDir))
+	text, _ := os.ReadFile(w.placeFile)
+	rest, here := bytes.CutPrefix(text, place(w.o.DataDir))
 	last = new(backup.Beat)
 	if _, err := fmt.Sscanln(string(rest), &last.Time, &still); !here || err != nil {
 		return nil, 0
