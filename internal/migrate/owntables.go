@@ -141,6 +141,13 @@ func (h history) proofsUpTo(last int) (names []string) {
 				for _, column := range append(e.columns, e.column) {
 					names = append(names, e.object+"."+column)
 				}
+			case i <= last && e.action == renames:
+				for j, name := range names {
+					if e.takesAwayName(name) { // as a rebuild's new table does, with a column that the old one lacked
+						_, column, _ := strings.Cut(name, ".")
+						names[j] = e.object + "." + cmp.Or(e.column, column)
+					}
+				}
 			case i > last && e.takesAway():
 				names = slices.DeleteFunc(names, e.takesAwayName)
 			}
