@@ -177,7 +177,8 @@ func TestDropTableNeverCascades(t *testing.T) {
 			{"PRAGMA foreign_keys = ON;" + drop, "SQLITE_CONSTRAINT", "1"},
 			{"DELETE FROM c;" + drop, "", "0"},
 			{"EXPLAIN QUERY PLAN DROP TABLE c", "", "1"},
-			{"CREATE TABLE __new_p(id);" + drop + "; PRAGMA foreign_keys", "1", "1"},
+			{"CREATE TABLE __new_p(id);" + drop, "SQLITE_CONSTRAINT", "1"},
+			{"CREATE TABLE __new_p(id PRIMARY KEY); INSERT INTO __new_p VALUES (1);" + drop + "; PRAGMA foreign_keys", "1", "1"},
 		} {
 			conn := open(t, new(memFile))
 			expect(t, conn, `

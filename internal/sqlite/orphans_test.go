@@ -20,3 +20,16 @@ func TestADropBesideACopyCommitsOnlyOnceTheChildrenHaveAParent(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatLacksAParentTakesNoTablesPlace(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE p (id INTEGER PRIMARY KEY)", "CREATE TABLE c (p REFERENCES p)",
+		"INSERT INTO p VALUES (1), (2), (3)", "INSERT INTO c VALUES (1), (2)",
+		"CREATE TABLE __new_p (id INTEGER PRIMARY KEY)", "INSERT INTO __new_p VALUES (1)")
+	const rebuild = "BEGIN; DROP TABLE p; ALTER TABLE __new_p RENAME TO p; COMMIT"
+	expect(t, c, "DROP TABLE p", "SQLITE_CONSTRAINT")
+	expect(t, c, rebuild, "SQLITE_CONSTRAINT")
+	c.Rollback()
+	// A row that was an orphan before, and a parent without children, stand in nobody's way.
+	expect(t, c, "PRAGMA foreign_keys = OFF; INSERT INTO c VALUES (9); PRAGMA foreign_keys = ON; INSERT INTO __new_p VALUES (2)", "")
+	expect(t, c, rebuild+"; SELECT count(*) FROM c JOIN p ON c.p = id", "2")
+}

@@ -93,12 +93,16 @@ func (g *refillGuard) giveUp(table string) {
 }
 
 // awaitSuccessor comes before a drop that foreign keys would have checked. If they have been turned off for it, since a copy is to
-// take the table's place, the transaction commits only once that has happened. Migrations are left out, as in guardDrop.
+// take the table's place, the transaction commits only once the children have their parents again. Outside a transaction the
+// copy must have them already. Migrations are left out, as in guardDrop.
 func (g *refillGuard) awaitSuccessor(c *Conn, table string) error {
-	if c.option(enforceForeignKeys) || c.Autocommit() || c.access == System {
+	if c.option(enforceForeignKeys) || c.access == System {
 		return nil
 	}
 	orphans, err := c.Schema().Orphans(table)
+	if len(orphans) > 0 && c.Autocommit() {
+		return c.Schema().CheckSuccessor(table)
+	}
 	g.stakes = append(g.stakes, orphans...)
 	return err
 }

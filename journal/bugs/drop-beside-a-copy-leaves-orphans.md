@@ -8,9 +8,10 @@ Status: fixed
 
 **Cause.** [Such a name](../decisions/changing-tables.md) turns foreign keys off for the drop, on trust that the copy takes the table's place.
 
-**Fix.** That transaction commits only if a table has the name again, or no row refers to it.
-Outside a transaction there is no later moment to check. That needs one of the names that are reserved for rebuilds, and is how the manual has clients without streams rebuild a table.
+**Fix.** That transaction commits only if no more rows lack a parent than did before. The first fix asked only whether a table had the name again, and its tester committed orphans with a copy that lacked rows.
+Outside a transaction there is no later moment to check, so the copy must have every row that is referred to, for every client. That needs one of the names that are reserved for rebuilds, and is how the manual has clients without streams rebuild a table.
+The children have no parent until the rename.
 
-**Test.** `sqlite.TestADropBesideACopyCommitsOnlyOnceTheChildrenHaveAParent`.
+**Tests.** `sqlite/orphans_test.go`.
 
-**Cost.** Such a drop counts its children.
+**Cost.** Such a drop checks its children's keys, and so does its commit.

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -45,8 +46,9 @@ const maxSources = 8
 // A Stake is the rows that a foreign key would delete or change if their parents went.
 type Stake struct {
 	Child string
-	// Orphaned says that the parents' table has been dropped. The rows are then kept if another has its name, or they are gone.
+	// Orphaned says that the parents' table has been dropped. The stake is then kept if no more rows lack a parent than did before.
 	Orphaned bool
+	dangling int64
 	key      foreignKey
 	rows     int64
 }
@@ -59,8 +61,15 @@ func (s Stake) SameKey(other Stake) bool {
 // Stakes returns those that other tables have in this one.
 func (c DB) Stakes(table string) ([]Stake, error) { return c.stakes(table, false) }
 
-// Orphans returns those that its drop leaves, with or without an action.
-func (c DB) Orphans(table string) ([]Stake, error) { return c.stakes(table, true) }
+// Orphans returns the stake of all rows that refer to a table which is about to be dropped, if there are any.
+func (c DB) Orphans(table string) ([]Stake, error) {
+	stakes, err := c.stakes(table, true)
+	if err != nil || len(stakes) == 0 {
+		return nil, err
+	}
+	stakes[0].dangling, _ = c.dangling(table) // a key that cannot be checked excuses no row
+	return stakes[:1], nil                    // which stands for all
+}
 
 func (c DB) stakes(table string, orphaned bool) (stakes []Stake, _ error) {
 	tables, err := c.tables()
@@ -90,18 +99,47 @@ func (c DB) referring(s Stake) (int64, error) {
 // Kept reports whether the child certainly has as many such rows as it had.
 func (c DB) Kept(s Stake) bool {
 	if s.Orphaned {
-		return c.hasNoOrphans(s.key.parent)
+		rows, err := c.dangling(s.key.parent)
+		return err == nil && rows <= s.dangling
 	}
 	rows, err := c.referring(s)
 	return err == nil && rows >= s.rows
 }
 
-func (c DB) hasNoOrphans(parent string) bool {
-	if adopted, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, parent); adopted || err != nil {
-		return adopted
+// CheckSuccessor fails if the copy that is to take a table's place lacks a row that another table refers to.
+func (c DB) CheckSuccessor(table string) error {
+	successor, err := c.successorOf(table)
+	if err != nil {
+		return err
 	}
-	orphans, err := c.Orphans(parent)
-	return err == nil && len(orphans) == 0
+	keys, err := c.wholeKeys()
+	for _, k := range keys {
+		if err != nil || !sqltext.SameName(k.parent(), table) || sqltext.SameName(k.child, table) {
+			continue
+		}
+		now, after, moved := 0, 0, k
+		moved.parts = slices.Clone(k.parts)
+		moved.parts[0].parent = successor
+		err = cmp.Or(c.eachOrphan(k, func(uint64) { now++ }), c.eachOrphan(moved, func(uint64) { after++ }))
+		if err == nil && after > now {
+			return Stake{Orphaned: true, key: k.parts[0]}.Loss()
+		}
+	}
+	return err
+}
+
+// dangling counts the rows of other tables that refer to no row of a parent, which need not exist.
+func (c DB) dangling(parent string) (rows int64, _ error) {
+	stakes, err := c.stakes(parent, true)
+	stakes = slices.CompactFunc(stakes, func(a, b Stake) bool { return a.Child == b.Child })
+	for i := 0; err == nil && i < len(stakes); i++ {
+		err = c.Query("PRAGMA main.foreign_key_check("+sqltext.Quoted(stakes[i].Child)+")", func(row result.Row) {
+			if sqltext.SameName(row.Text(2), parent) {
+				rows++
+			}
+		})
+	}
+	return rows, err
 }
 
 // keysAreOn ends the refusals for a client that may take foreign keys to be off.
@@ -112,8 +150,9 @@ const keysAreOn = ", since PRAGMA foreign_keys = OFF has no effect inside a tran
 // Loss is the error for emptying the parent.
 func (s Stake) Loss() *result.Error {
 	if s.Orphaned {
-		return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf("the rows of %[2]s would be left without %[1]s, which was "+
-			"dropped beside a copy. Give the copy that name in the same transaction, or run DELETE FROM %[1]s first", s.key.parent, s.Child)}
+		return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf("rows that refer to %[1]s would be left without their parents, since "+
+			"it was dropped beside a copy. Give the copy those rows and that name in the same transaction, or first delete them from %[1]s",
+			s.key.parent)}
 	}
 	return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf(
 		"emptying %s would %s the rows of %s that refer to it"+keysAreOn, s.key.parent, s.key.onDelete, s.Child)}
