@@ -54,6 +54,16 @@ A file for each database would end that, and would not be the one file that repo
 To refuse while any node is down would have made the command useless when it is needed. To wait until a silent node's knowledge is stale, as revocations do, works only for calls with tokens.
 Asking its mates takes no clock: either one of them tells it, or none hears it, and then it has no majority. It learns of the version from their greeting when it returns.
 
+## Leads
+
+The tester of these fixes suspected the following, and had no case for them.
+
+- A node that has missed a wider `--tables` might let a consumer pass over an idle database's new table. Only a page that is off is checked against the list's edition.
+- A recovery counts as whole for good, so a name that a rescued directory lacks for a while would be posted as `deleted`.
+- Two databases that share 1,990 columns are not evicted, and another's new column is refused.
+- Eight hanging posts of pages over 4 MiB hold up other large ones. A commit of over 2 GiB in JSON stops its database's webhook.
+- A column whose type is `""` is NUMERIC at its source, and has no affinity in the mirror.
+
 ## What it costs, and what was measured
 
 All on three shared CPUs, with the nodes on them too.

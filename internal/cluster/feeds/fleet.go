@@ -52,10 +52,11 @@ func (f *Feeds) SetAll(ctx context.Context, s feed.Setting) error {
 		return err
 	}
 	ctx = context.WithoutCancel(ctx) // a caller that leaves must not leave the work half done
-	if err = f.spread(ctx); !s.On {
-		err = cmp.Or(f.clearAll(ctx), err)
-	} else if err == nil {
+	if err = f.spread(ctx); err == nil {
 		err = f.settle(ctx)
+	}
+	if !s.On {
+		err = cmp.Or(f.clearAll(ctx), err)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: the setting is made, but %v; repeat this later", outcome.ErrUnknown, err)
@@ -108,7 +109,7 @@ func (f *Feeds) tellHere(ctx context.Context, node string) (told bool, _ error) 
 	return err == nil, err
 }
 
-// settle waits for the transactions that have begun under an earlier setting, since those may record nothing.
+// settle waits for the transactions that have begun under an earlier setting, and go by that.
 func (f *Feeds) settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settlePatience+nodePatience)
 	defer cancel()
