@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** SQLite knows a shadow table by its name alone, and so did the feed.
 
-**Fix.** The feed goes by the index's options. An import, a `CREATE VIRTUAL TABLE` or a rename that would freeze a table is refused. In a database that has one, drop the index, and make it under another name.
+**Fix.** The feed goes by the index's options. An import, a `CREATE VIRTUAL TABLE` or a rename that would freeze the index's own content is refused. [Other such tables](table-named-like-a-shadow-is-read-only.md) still load. In a database that has one, drop the index, and make it under another name.
 
 **Test.** `sqlite.TestNoVirtualTableTakesANameThatWouldFreezeATable`, `consumers.TestNoTenantsNamesStopTheMirror`.

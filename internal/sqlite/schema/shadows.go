@@ -49,13 +49,16 @@ func (o Object) lacksShadow(suffix string) bool {
 	return false
 }
 
-// frozenTables returns the ordinary tables that SQLite takes for shadows.
+// frozenTables returns the tables that SQLite takes for a shadow of the very index whose content they are.
 func (c DB) frozenTables() (names []string, _ error) {
 	objects, err := c.Objects()
-	shadows := Shadows(objects)
 	for _, o := range objects {
-		if own, named := shadows[sqltext.Upper(o.Name)]; named && !own && o.Type == "table" && !o.virtual {
-			names = append(names, o.Name)
+		if !o.isFullText() {
+			continue
+		}
+		content, _ := ContentOf(o.SQL)
+		if own, named := Shadows([]Object{o})[sqltext.Upper(content)]; named && !own {
+			names = append(names, content)
 		}
 	}
 	return names, err
@@ -73,7 +76,7 @@ func (c DB) checkFrozen(known []string) error {
 	return err
 }
 
-// NameVirtualTable runs a statement that creates or renames one, unless no write to some other table could follow.
+// NameVirtualTable runs a statement that creates or renames one, unless no write to its content could follow.
 func (c DB) NameVirtualTable(run func() error) error {
 	if !c.IsNewSQL() {
 		return run()

@@ -14,7 +14,7 @@ import (
 // CheckUsable fails if a table or a view needs a function, a collation, a module or a tokenizer that
 // only the application which made the file has. SQLite finds that out only when it compiles a
 // statement that needs it. The error names the first few. It also fails for an index of edited.go,
-// and for a table that SQLite would take for a shadow.
+// and for an index whose content SQLite would take for a shadow.
 func CheckUsable(c DB) error {
 	edited, err := c.editedIndexes()
 	if err != nil {
