@@ -73,6 +73,8 @@ func TestOrdinaryStepsMayHaveComments(t *testing.T) {
 		"ALTER TABLE t RENAME TO old;¶CREATE TABLE t (n);¶INSERT INTO t SELECT n FROM old;¶DROP TABLE old",
 		"CREATE TEMP TABLE x AS SELECT 1 AS n;¶UPDATE t SET n = (SELECT n FROM x);¶DROP TABLE x",
 		"¶DROP VIEW IF EXISTS v;\nCREATE VIEW v AS SELECT 1;¶DROP INDEX i;\nCREATE INDEX i ON t (n)",
+		"DROP INDEX i;\n--\n-- Create index i on field(s) n of model t\n--\nCREATE INDEX i ON t (n)",
+		"DROP INDEX i;--> statement-breakpoint\n/*\n SQLite does not support \"Set not null to column\" out of the box\n*/--> statement-breakpoint\nCREATE INDEX i ON t (n)",
 		"DROP INDEX i;\n-- RedefineIndex\nCREATE INDEX i ON t (n)",
 		"DROP INDEX i;\n-- Create index \"i\" to table: \"t\"\nCREATE INDEX i ON t (n)",
 	} {
@@ -81,6 +83,12 @@ func TestOrdinaryStepsMayHaveComments(t *testing.T) {
 				t.Errorf("%q: %v", sql, err)
 			}
 		}
+	}
+}
+
+func TestAColumnIsNotAddedBackUnderAWordForUndoing(t *testing.T) {
+	if (Migration{"1", "ALTER TABLE t RENAME n TO m;\n-- Rollback\nALTER TABLE t ADD n"}).Check() == nil {
+		t.Error("it was accepted")
 	}
 }
 

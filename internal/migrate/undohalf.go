@@ -64,7 +64,13 @@ func (s section) commentsIn(from, to int, first bool) (found []comment) {
 }
 
 func (s statement) mayBeginHalf() bool {
-	return slices.ContainsFunc(s.comments, func(c comment) bool { return !c.isGenerated() })
+	var text strings.Builder
+	for _, c := range s.comments {
+		if !c.isGenerated() {
+			text.WriteString(c.text + "\n")
+		}
+	}
+	return generatedBlock.ReplaceAllString(text.String(), "") != ""
 }
 
 var (
@@ -75,6 +81,9 @@ var (
 		`(create|add|drop) (index|column|trigger) Q( (to|from) table: Q)?|copy rows from old table Q to new temporary table Q|`+
 		`rename (temporary table Q|a (table|column) from Q) to Q|(disable|enable back) the enforcement of foreign-keys constraints)$`,
 		"Q", `"[^"]*"`))
+	// Django's sqlmigrate heads each with three lines, and drizzle-kit leaves a note on what it cannot write.
+	generatedBlock = regexp.MustCompile(`--\n-- (Create|Delete|Rename|Add|Alter|Remove|Change) ` +
+		`(model|field|index|constraint|table|\w+_together|Meta options) .*\n--\n|/\*\nSQLite does not support (?s:.*?)\*/\n`)
 )
 
 func (c comment) isGenerated() bool {
@@ -110,7 +119,7 @@ func onlyAdds(statements, earlier []statement) bool {
 	return !slices.ContainsFunc(statements, func(s statement) bool {
 		touches := func(e statement) bool {
 			sameObject := e.effect.object == s.effect.object || e.effect.was == s.effect.object
-			return sameObject && e.effect.action != makes && (s.effect.column == "" || e.effect.action == removes)
+			return sameObject && e.effect.action != makes && (s.effect.column == "" || e.effect.takesAway())
 		}
 		adds := s.effect.action == makes || s.effect.action == inserts
 		return s.effect.action != 0 && (!adds || slices.ContainsFunc(earlier, touches))

@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** [Every comment is a possible mark](../decisions/migrations-by-effect.md#undo-halves), and the statements on its two sides are compared. Only the very comments that a tool generates are spared.
 
+**What it cannot see.** Under an unknown mark, a half that undoes only by way of a trigger, another table, or a rebuild that computes values. Such a file is also a sound one, and says nothing that tells the two apart.
+
 **Test.** `migrate.TestAnUndoHalfIsRefusedUnderAnyComment`, beside `TestOrdinaryStepsMayHaveComments` and `TestAFileThatWasAcceptedUnderALaxerRuleGoesOn`.
 
 **Cost.** Some sound files need the line `-- flotilla:no-undo`, such as one that drops its scratch table after a comment.

@@ -15,7 +15,7 @@ A guess may now make a rule stricter, but none lets a file run.
 We first meant to spare a scratch table, as one that is read before it is dropped. But the undo half of "make a table of roles, and give users theirs" looks just the same. It is refused, unless it is `TEMP`.
 A second `INSERT` into an existing table counts too, since a ledger is undone by an offsetting row.
 
-We meant to delete the English words, and kept them. Under `-- Rollback`, a half that undoes by way of another table or a trigger is still caught, which the pairs cannot see. Under an unknown mark it is not.
+We meant to delete the English words, and kept them. Under `-- Rollback`, a half that undoes by way of another table or a trigger is still caught, which the pairs cannot see. Under an unknown mark it is not, nor is one that undoes an `UPDATE` by a rebuild: that looks like making a column `NOT NULL`.
 
 The check used to be part of parsing, which every node repeats for each stored file. A stricter rule would so have taken accepted files from all new databases. It now runs only on a submission, and not if a database has had the file.
 The line that overrules it is left out of the checksum, or a file that production has had could never be given to a new cluster for tests.
