@@ -36,18 +36,19 @@ type fleet struct {
 	*testing.T
 	file string // a consumer's
 
-	mu       sync.Mutex
-	setting  feed.Setting
-	firms    map[string]*firm
-	groups   uint64
-	silent   map[string]bool // as if in a dead cell: neither listed nor read
-	foreign  bool            // another cluster answers, which has no database
-	earlier  bool            // it is at cluster version 4
-	onRead   func(name string)
-	unaware  bool // the node that is read has yet to hear that the feed is on
-	exports  int
-	log      bytes.Buffer
-	registry *prometheus.Registry
+	mu        sync.Mutex
+	setting   feed.Setting
+	firms     map[string]*firm
+	groups    uint64
+	silent    map[string]bool // as if in a dead cell: neither listed nor read
+	foreign   bool            // another cluster answers, which has no database
+	earlier   bool            // it is at cluster version 4
+	onRead    func(name string)
+	unaware   bool   // the node that is read has yet to hear that the feed is on
+	afterRead func() // when the consumer has all of a page
+	exports   int
+	log       bytes.Buffer
+	registry  *prometheus.Registry
 }
 
 // A firm is also its file, its disk and its node's memory.
@@ -232,6 +233,9 @@ func (f *fleet) read(ctx context.Context, name, after string, last, limit int, o
 	}
 	if out.Reset(); err != nil {
 		return err
+	}
+	if f.afterRead != nil {
+		defer f.afterRead()
 	}
 	return p.WriteJSON(out, name)
 }

@@ -216,11 +216,16 @@ func TestALargeCommitIsNotHeldInMemory(t *testing.T) {
 		f.exec("acme", "CREATE TABLE t("+columnsNamed(strings.Repeat("c", 100), 16)+", paid)", fmt.Sprint(numbers, "INSERT INTO t(paid) SELECT 0 FROM n LIMIT ", rows))
 		f.check(f.mirrorOnce())
 		f.exec("acme", "UPDATE t SET paid = 1") // which is 70 MB in JSON
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		f.check(f.mirrorOnce())
-		if runtime.ReadMemStats(&after); after.HeapSys-min(before.HeapSys, after.HeapSys) > 64<<20 {
-			t.Errorf("the heap has grown from %d bytes to %d", before.HeapSys, after.HeapSys)
+		heap := func() int64 {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&stats)
+			return int64(stats.HeapAlloc)
+		}
+		before, most := heap(), int64(0)
+		f.afterRead = func() { most = max(most, heap()) }
+		if f.check(f.mirrorOnce()); most == 0 || most-before > 16<<20 {
+			t.Errorf("the heap has grown from %d bytes to %d", before, most)
 		}
 		f.expect("SELECT sum(paid) FROM t", fmt.Sprint(rows))
 	})

@@ -90,16 +90,24 @@ func TestOnForAllWaitsForOpenTransactions(t *testing.T) {
 func TestARevertThatWaitsIsJudgedByItsTokenWhenItActs(t *testing.T) {
 	f := start(t)
 	f.insist("", "feed", "on", "--all")
-	f.create("acme", table, "INSERT INTO t VALUES (1, 1)")
-	cursor, token := f.expect("acme", "", "on schema insert"), f.NewToken("--admin")
-	var s harness.Stream
+	f.create("acme", table)
 	var refusal error
-	ended, early := f.holdLock(&s, func() { _, refusal = f.try(token, "db", "revert", "acme", cursor) })
-	f.insist("", "token", "revoke", token)
-	_, lost := s.Finish(f.Nodes[0].Client, "COMMIT")
-	if <-ended; early || lost != nil {
-		t.Skipf("the transaction has not held the revert up: %v", lost)
-	}
+	f.Eventually("a transaction holds a revert up until its token is revoked", func() error {
+		f.exec("acme", "DELETE FROM t", "INSERT INTO t VALUES (1, random())")
+		var last page
+		if err := f.get("/db/acme/changes?last=0", &last); err != nil {
+			return err
+		}
+		var s harness.Stream
+		token := f.NewToken("--admin")
+		ended, early := f.holdLock(&s, func() { _, refusal = f.try(token, "db", "revert", "acme", last.Next) })
+		f.insist("", "token", "revoke", token)
+		_, lost := s.Finish(f.Nodes[0].Client, "COMMIT")
+		if <-ended; early || lost != nil {
+			return fmt.Errorf("the revert has ended with %v, and the transaction with %v", refusal, lost)
+		}
+		return nil
+	})
 	if rows := f.exec("acme", "SELECT count(*) FROM t")[0][0][0]; rows != int64(1) || refusal == nil || !strings.Contains(refusal.Error(), "revoked") {
 		t.Errorf("the revert gives %v, and leaves %v rows", refusal, rows)
 	}
