@@ -130,6 +130,15 @@ var rareEvents = []string{
 func TestSeeds(t *testing.T)               { checkSeeds(t, Run, cellConfirmed) }
 func TestSeedsThatTrustDisks(t *testing.T) { checkSeeds(t, RunTrusting) }
 
+func TestSomeSeedsAtVersion4(t *testing.T) {
+	run := func(seed uint64, trace io.Writer) Result {
+		w := seeded(seed, trace)
+		w.atFourth = true
+		return w.weather()
+	}
+	runSeedsWith(t, run, *first, func(seed uint64) bool { return seed < *first+*seeds/8 })
+}
+
 func checkSeeds(t *testing.T, run func(uint64, io.Writer) Result, required ...string) {
 	sum := runSeedsWith(t, run, *first, func(seed uint64) bool { return seed < *first+*seeds })
 	if sum.runs < enoughSeeds {

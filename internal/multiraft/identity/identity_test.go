@@ -3,6 +3,7 @@ package identity
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,7 +40,14 @@ type node struct {
 
 // newCell returns nodes that are named by the letters, and have each promised something.
 func newCell(t *testing.T, letters string) *cell {
-	c := &cell{t: t, nodes: map[string]*node{}, version: format.Fifth}
+	if strings.HasPrefix(t.Name(), "TestAtVersion4/") {
+		return newCellAt(t, letters, format.Fourth)
+	}
+	return newCellAt(t, letters, format.Fifth)
+}
+
+func newCellAt(t *testing.T, letters string, version format.Version) *cell {
+	c := &cell{t: t, nodes: map[string]*node{}, version: version}
 	for _, letter := range letters {
 		c.boot(string(letter), store{}, nil)
 	}

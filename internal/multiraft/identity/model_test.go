@@ -127,8 +127,7 @@ type story struct {
 
 // admits reports whether that start passes.
 func (s story) admits(t *testing.T) bool {
-	c := newCell(t, "abcde")
-	c.version = s.version
+	c := newCellAt(t, "abcde", s.version)
 	snapshots := c.promiseBehindSnapshots()
 	for _, event := range s.events {
 		switch event {
@@ -178,8 +177,10 @@ func TestEveryOrderOfTwoRestores(t *testing.T) {
 			case want && !s.trusting:
 				misled, want = misled+1, false
 			}
-			if s.version = format.Fourth; s.admits(t) != want {
-				t.Errorf("%+v: a is admitted: %v", s, !want)
+			for _, s.version = range []format.Version{format.Fourth, format.Fifth} {
+				if s.admits(t) != want {
+					t.Errorf("%+v: a is admitted: %v", s, !want)
+				}
 			}
 		}
 	}
