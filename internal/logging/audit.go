@@ -9,12 +9,9 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A Rank is the size of the backlog from which an audit line is dropped. So no number of lines can
@@ -36,8 +33,6 @@ const (
 	safePatience = time.Second
 	// maxWrite is about the most that one write has.
 	maxWrite = 4 << 10
-	// spareRoom is what the file can take on a full disk: the lines of some thousand acts.
-	spareRoom = 1 << 20
 )
 
 // An Audit is the audit log. Its lines go where the others do, but at any log level and in a queue of their
@@ -47,6 +42,7 @@ type Audit struct {
 	out     io.Writer
 	handler slog.Handler
 	waiting chan struct{} // tells mind of a new waiter
+	spare   spare
 
 	mu         sync.Mutex
 	path       string      // of the file; empty until Keep
@@ -81,7 +77,6 @@ func (a *Audit) Keep(path string, syncFailed func(error)) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.syncFailed = syncFailed; a.path == "" {
-		setRoomAside(path)
 		if a.path = path; len(left) > 0 {
 			a.add(append(bytes.TrimRight(left, "\x00\n"), '\n')) // a crash may have cut the last line short
 			a.fileTo = a.end()
@@ -222,7 +217,7 @@ func (a *Audit) updateFile(behind bool) {
 	defer a.excuseDisk()()
 	if spent {
 		_ = os.Remove(path) // or a start repeats its lines
-		setRoomAside(path)
+		a.spare.renew()
 	}
 	if spent || from == to {
 		from, to = taken, taken
@@ -236,19 +231,6 @@ func (a *Audit) updateFile(behind bool) {
 	a.mu.Lock()
 	a.fileFrom, a.fileTo, a.diskFull = from, to, lacksRoom(err)
 	a.mu.Unlock()
-}
-
-// spareOf names an empty file that has spareRoom allocated, and becomes the file when that is first needed. It has a
-// folder of its own, like all else that lasts among the temporary files.
-func spareOf(path string) string { return filepath.Join(path+"-spare", filepath.Base(path)) }
-
-// setRoomAside does what it can. If that is nothing, acts are refused once the disk is full.
-func setRoomAside(path string) {
-	_ = os.Mkdir(filepath.Dir(spareOf(path)), 0o700)
-	if f, err := os.OpenFile(spareOf(path), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, spareRoom)
-		f.Close()
-	}
 }
 
 func lacksRoom(err error) bool {
@@ -273,9 +255,7 @@ func (a *Audit) excuseDisk() (stop func()) {
 
 // appendFile adds all of some lines, or tries to add none. Its sync survives a power cut after their acts.
 func (a *Audit) appendFile(path string, lines []byte) error {
-	if _, err := os.Lstat(path); err != nil {
-		_ = os.Rename(spareOf(path), path)
-	}
+	a.spare.become(path)
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err

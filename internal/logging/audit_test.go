@@ -101,6 +101,7 @@ func TestOnAFullDiskAnActHasItsLineOrIsRefused(t *testing.T) {
 	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
 	path := filepath.Join(dir, "audit")
 	crashed, _, _ := stalledAudit(t, path)
+	crashed.Reserve(dir)
 	if err := os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 4<<20), 0o600); !lacksRoom(err) {
 		t.Fatal("the disk is not full:", err)
 	}

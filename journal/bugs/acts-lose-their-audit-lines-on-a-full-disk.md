@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** The file for such lines was made only when it was needed.
 
-**Fix.** A node keeps 1 MiB allocated for it. Once that is used up too, it refuses acts until the reader is back. The acts that were waiting for the write that found no room still go on.
+**Fix.** A node keeps 1 MiB allocated for it, in a file without a name. With a name, that changed the directory of a node that refuses to start.
+Once that is used up too, it refuses acts until the reader is back. The acts that were waiting for the write that found no room still go on.
 
 **Test.** `logging.TestOnAFullDiskAnActHasItsLineOrIsRefused`.
 
