@@ -259,10 +259,12 @@ func blame(key string, err error) error {
 }
 
 func (a *Archive) get(ctx context.Context, key string) (data []byte, err error) {
-	err = a.read(ctx, key, func(r io.Reader) error {
-		data, err = io.ReadAll(r)
-		return err
-	})
+	for breaks := 0; breaks == 0 || brokeOff(err) && breaks <= maxBreaks; breaks++ {
+		err = a.read(ctx, key, func(r io.Reader) error {
+			data, err = io.ReadAll(r)
+			return err
+		})
+	}
 	return data, err
 }
 

@@ -32,4 +32,17 @@ The figures are computed, and only the chosen option was built. `internal/backup
 - That the 16 indexes in the beat could go at once. A cluster at version 4 saves no heads, and was left with neither.
 - That any later archive of the same cluster makes a recovery short. One that was begun in conflict may be a clone's.
 
-**What it leaves.** The loss of objects from the last 10 s, with all their markers, passes like the last seconds themselves. So does that of a deletion's end, its marker and its mark together.
+**What it leaves.** The loss of objects from the last 10 s, with all their markers, passes like the last seconds themselves.
+
+**What a tester tried,** on a real S3 server. Each object, folder and half second of an archive was deleted in turn, and each object had a bit flipped: some 700 recoveries. One exited 0 and was not whole, when a deletion's end, marker and mark were all lost. A database that the last list lacks is now named. 56 recoveries under kills, pauses and outages had every write up to their time.
+
+**Suspected from the code, and not shown.**
+
+- An original that returns only after a reboot is not admitted, and so does not mark the archive that its clone has taken over. It looks just like a stale copy.
+- A successor whose backup began while the old cluster still ran, as in a planned move, passes for a rehearsal. A later recovery of the old archive ignores its restrictions.
+- A hold that is released while backup is off comes back from its postscript.
+- A copy of a bucket that takes over a minute changes the store's times, so `--lost-at unknown` may call it short.
+- A restore does not carry the `AUTOINCREMENT` counter of a table that was renamed since.
+- A listing that breaks off ends an export, and a full bucket cannot be freed by expiry, which begins with an upload.
+- An export or fork has the free pages that its feed has left: 508 MiB for one row beside a full feed.
+- A cluster of one node that restarts within seconds of its bucket's rollback has forgotten its last coverage. It looks at all its chains anyway.

@@ -113,3 +113,20 @@ func TestARehearsalNeedsNoTimeOfLoss(t *testing.T) {
 	s.start()
 	s.sibling().want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
 }
+
+func TestARecoverySaysIfEveryTraceOfADeletionIsLost(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.must(s.node().Delete("acme"))
+	time.Sleep(21 * time.Second) // until then it may only have been too new for its list
+	s.awaitSaved()
+	s = s.destroy()
+	for _, kind := range []string{".end", "/marker-end_", "/deleted/"} {
+		for _, path := range storetest.Files(t, s.bucket.Dir, kind) {
+			s.must(os.Remove(path))
+		}
+	}
+	s.want(3, "may have been deleted", "backup recover --lost-at unknown --from", s.bucket.URL)
+}

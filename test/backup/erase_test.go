@@ -77,3 +77,17 @@ func TestARecoveryOfAnEarlierArchiveLeavesOutWhatWasErasedSince(t *testing.T) {
 	s.want(0, "Recovered 1 of 1", "backup recover --at "+before, "--from", first)
 	s.want(1, "", "db describe acme")
 }
+
+func TestARepeatedRecoveryDoesNotMakeAgainWhatWasErased(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	first := s.awaitSaved().Archive
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --lost-at unknown --from", first)
+	s.start()
+	s.want(0, "", "db erase acme --yes")
+	s.want(3, "erased in this cluster", "backup recover --lost-at unknown --from", first)
+	s.want(1, "", "db describe acme")
+}

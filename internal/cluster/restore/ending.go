@@ -155,6 +155,18 @@ func (r *recovery) lacks(l *backup.Life) error {
 	return r.record.Unsaved(l, topology.Hash(l.Name), r.needed)
 }
 
+// lacksEnd returns why a database may have been deleted, though the bucket has lost every object that said so.
+func (r *recovery) lacksEnd(h *backup.Holding) error {
+	l, hash := h.Lives[0], topology.Hash(h.Name)
+	if !r.at.Latest() || h.Listed != 0 || len(l.Documents) == 0 {
+		return nil
+	}
+	if listedBy := time.UnixMicro(l.Documents[0].To.Time).Add(beatEvery); listedBy.Before(r.record.WholeUpTo(hash, hash+1)) {
+		return errors.New("the last list of names lacks it, so it may have been deleted")
+	}
+	return nil
+}
+
 // JudgeLatest returns up to when an archive is whole for a database, if it says, and why its cluster may have had
 // later writes of it than the usual last seconds.
 func JudgeLatest(ctx context.Context, a *backup.Archive, found backup.Finding) (whole time.Time, short error) {

@@ -398,7 +398,7 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 	case holding.Gap != nil:
 		result.Problem = fmt.Sprintf("%s: %v", endsEarly, holding.Gap.Cause)
 	default:
-		if why := r.lacks(holding.Lives[0]); why != nil {
+		if why := cmp.Or(r.lacks(holding.Lives[0]), r.lacksEnd(holding)); why != nil {
 			result.Problem = why.Error()
 		}
 	}
@@ -424,8 +424,13 @@ func (r *recovery) recoverOne(ctx context.Context, name string) (result Recovere
 	case taken(e):
 		problem, err := r.compare(ctx, e, l, from)
 		return Recovered{Name: name, Problem: cmp.Or(problem, result.Problem), NeedsTokens: result.NeedsTokens}, err
-	case e.NotBefore >= settings.NotBefore && settings.NotBefore != 0:
-		result.Problem = cmp.Or(result.Problem, "it needs new tokens, since the name has been used in this cluster")
+	case e.NotBefore > 0:
+		if erased, err := r.erasedHere(ctx, name); erased || err != nil {
+			return Recovered{Name: name, Problem: "not made, since it has been erased in this cluster"}, err
+		}
+		if e.NotBefore >= settings.NotBefore && settings.NotBefore != 0 {
+			result.Problem = cmp.Or(result.Problem, "it needs new tokens, since the name has been used in this cluster")
+		}
 	}
 	err = r.withFile(ctx, func(f *scratch) error {
 		reached, err := r.rebuild(ctx, l.Database, f, &result)

@@ -75,3 +75,15 @@ func (r *recovery) noteSurplus(ctx context.Context) error {
 	}
 	return err
 }
+
+// erasedHere reports whether what an earlier run has made under a name has been erased since.
+func (r *recovery) erasedHere(ctx context.Context, name string) (bool, error) {
+	reading, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	made, _, err := r.Directory().Source(reading, name)
+	if err != nil || made == 0 {
+		return false, err
+	}
+	past, err := r.pastLives(ctx, name)
+	return slices.ContainsFunc(past, func(life directory.PastLife) bool { return life.Mark == directory.Erased }), err
+}

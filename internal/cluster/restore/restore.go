@@ -139,7 +139,7 @@ type Backup struct {
 type saving struct {
 	*saver.Saver
 	archive string
-	covered atomic.Int64 // the Sent of the last coverage that the node has saved, unless that is in doubt
+	covered atomic.Int64 // the Sent of the last coverage that is known to be saved, unless that is in doubt
 }
 
 // New must precede the start of the cluster's parts.

@@ -69,6 +69,8 @@ type inquiry struct {
 	// Glance asks for what the node knows already, which costs no request to the store.
 	Glance   bool
 	Requests saver.Requests
+	// Covered is that of the caller's [saving], which should outlast its restart.
+	Covered int64 `json:",omitempty"`
 }
 
 type report struct {
@@ -97,6 +99,9 @@ func (b *Backup) report(ctx context.Context, q inquiry) (r report, _ error) {
 		return r, fmt.Errorf("%w: it has not begun to save", outcome.ErrNotApplied)
 	}
 	if v.Allows(format.Fifth) {
+		if known := s.covered.Load(); q.Covered > known {
+			s.covered.CompareAndSwap(known, q.Covered)
+		}
 		r.Clock, r.Covered = time.Now().UnixMicro(), s.covered.Load()
 	}
 	s.Join(q.Requests)
@@ -137,7 +142,7 @@ func (b *Backup) sum(ctx context.Context, shard topology.Shard, revision uint64)
 func (b *Backup) reports(ctx context.Context, t *topology.Topology, q inquiry) map[string]report {
 	q.From, q.Version = b.Self.Name, t.Version
 	if s := b.saving.Load(); s != nil {
-		q.Requests = s.Requests()
+		q.Requests, q.Covered = s.Requests(), s.covered.Load()
 	}
 	reports, _ := askAll(ctx, b, callReport, q, reportPatience)
 	maps.DeleteFunc(reports, func(_ string, r report) bool { return r.Archive != t.Backup.Archive })
