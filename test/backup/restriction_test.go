@@ -36,7 +36,7 @@ func TestARecoveryOfAnEarlierTimeHasLaterWithdrawalsAndHolds(t *testing.T) {
 	s = s.destroy()
 	s.want(0, "Recovered 1 of 1", "backup recover --at "+before, "--from", s.bucket.URL)
 	s.want(1, "withdrawn", "migrate", emptyingFolder(t, 2))
-	s.want(0, `"later"`, "migrate --json")
+	s.awaitOutput(`"later"`, "migrate --json")
 	s.wantRows("acme", 1)
 }
 
