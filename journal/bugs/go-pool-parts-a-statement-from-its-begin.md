@@ -1,6 +1,6 @@
 # After db.Exec("BEGIN"), Go's pool can give the next statement to another connection
 
-Status: fixed as far as a node can. In what remains, the same program goes wrong on a SQLite file
+Status: open
 
 Also: idle-database-forgets-gos-begin, which is mended.
 
@@ -32,4 +32,7 @@ in which one goroutine calls `db.Begin()` and another sends the statement. The n
 
 To hold the statement until the twins differ does not help: the first program waits for its answer, and so does a `sql.Tx` that needs it. To run it inside the transaction would lose the twin's write at a `ROLLBACK`.
 
-**Test.** `clients.TestGosPoolPartsAStatementFromItsBeginAsOnAFile` shows the first row on both. On a file a write on another connection waits for no lock at all, since a deferred `BEGIN` has taken none.
+**On a file** a program goes wrong in the same way only if another goroutine takes the connection. With one goroutine that sends a refused write again, the write joins the transaction there, and here it commits by itself after five seconds.
+This was once listed as no bug of ours, on the first row alone, until a reviewer ran the last.
+
+**Test.** `clients.TestGoRunsNothingOutsideTheTransactionOfItsPool` has that program, and is expected to fail.

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	_ "github.com/mattn/go-sqlite3"
@@ -31,41 +32,45 @@ func TestACommitAfterAnIgnoredErrorStoresTheRestAsOnAFile(t *testing.T) {
 	c := startCluster(t)
 	target, err := url.Parse(c.url)
 	check(t, err)
-	proxy := httptest.NewServer(dropping("'credit'", httputil.NewSingleHostReverseProxy(target)))
+	seen := &recorder{next: httputil.NewSingleHostReverseProxy(target)}
+	proxy := httptest.NewServer(dropping("'credit'", seen))
 	t.Cleanup(proxy.Close)
 	c.url = proxy.URL
-	// A file has no network. There the statement is kept from running by its deadline.
-	late, cancel := context.WithTimeout(t.Context(), 0)
-	defer cancel()
-	for db, ctx := range map[*sql.DB]context.Context{open(t, c, "acme"): t.Context(), openFile(t, filepath.Join(t.TempDir(), "db")): late} {
+	// post sends no credit if it has no context for that.
+	post := func(db *sql.DB, credit context.Context) {
 		c.Eventually("the transaction commits", func() error {
 			tx, err := db.Begin()
 			if err != nil {
 				return err
 			}
-			_, _ = tx.Exec("DELETE FROM lines")
-			_, _ = tx.Exec("INSERT INTO lines VALUES ('debit', 5)")
-			if _, err := tx.ExecContext(ctx, "INSERT INTO lines VALUES ('credit', -5)"); err == nil {
-				t.Error("the program was not told that its statement has failed")
+			defer tx.Rollback()
+			for _, sql := range []string{"DELETE FROM lines", "INSERT INTO lines VALUES ('debit', 5)"} {
+				if _, err := tx.Exec(sql); err != nil {
+					return err
+				}
+			}
+			if credit != nil {
+				if _, err := tx.ExecContext(credit, "INSERT INTO lines VALUES ('credit', -5)"); err == nil {
+					t.Error("the program was not told that its statement has failed")
+				}
 			}
 			return tx.Commit()
 		})
-		if lines := countLines(t, db); !maps.Equal(lines, map[string]int{"debit": 1}) {
-			t.Errorf("with %T the lines are %v", db.Driver(), lines)
+	}
+	late, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	ours := open(t, c, "acme")
+	for _, db := range []*sql.DB{ours, openFile(t, filepath.Join(t.TempDir(), "db"))} {
+		if post(db, late); !maps.Equal(countLines(t, db), map[string]int{"debit": 1}) {
+			t.Errorf("with %T the lines are %v", db.Driver(), countLines(t, db))
 		}
 	}
-}
 
-func TestGosPoolPartsAStatementFromItsBeginAsOnAFile(t *testing.T) {
-	for _, db := range []*sql.DB{open(t, startCluster(t), "acme"), openFile(t, filepath.Join(t.TempDir(), "db"))} {
-		_, err := db.Exec("BEGIN")
-		check(t, err)
-		taken, err := db.Conn(t.Context()) // as by another goroutine
-		check(t, err)
-		defer taken.Close()
-		if _, err := db.Exec("SELECT count(*) FROM lines"); err != nil { // a write would first wait for the lock
-			t.Errorf("with %T a read on another connection fails: %v", db.Driver(), err)
-		}
+	// A file has no network. A call that is lost there leaves the nodes the bytes of a transaction that never had it.
+	post(ours, t.Context())
+	lacking := seen.last(4)
+	if post(ours, nil); !slices.Equal(lacking, seen.last(4)) {
+		t.Errorf("a server could tell the two transactions apart:\n%s\n%s", lacking, seen.last(4))
 	}
 }
 

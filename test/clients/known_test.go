@@ -114,3 +114,17 @@ func TestTheNativeClientsBugHasAReproduction(t *testing.T) {
 	}
 	knownbug.Expect(t, "native-client-stays-in-its-transaction", broken)
 }
+
+// On a file, this program's INSERT joins the transaction, and is rolled back.
+func TestGoRunsNothingOutsideTheTransactionOfItsPool(t *testing.T) {
+	c := startCluster(t)
+	db := open(t, c, "acme")
+	c.Eventually("it begins", func() error { _, err := db.Exec("BEGIN"); return err })
+	c.Eventually("the refusals end", func() error { _, err := db.Exec("INSERT INTO lines VALUES ('undone', 1)"); return err })
+	_, _ = db.Exec("ROLLBACK")
+	var broken error
+	if countLines(t, db)["undone"] > 0 {
+		broken = errors.New("a write that was sent again has committed outside the transaction")
+	}
+	knownbug.Expect(t, "go-pool-parts-a-statement-from-its-begin", broken)
+}

@@ -1,15 +1,16 @@
 package faults
 
 import (
+	"fmt"
 	"testing"
-	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
 func TestAStopAnswersACallThatUsesAllOfItsTime(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, harness.Options{Nodes: 1}).Nodes[0]
+	c := harness.Start(t, harness.Options{Nodes: 1})
+	n := c.Nodes[0]
 	if err := n.Create("acme", nil); err != nil {
 		t.Fatal(err)
 	}
@@ -18,7 +19,13 @@ func TestAStopAnswersACallThatUsesAllOfItsTime(t *testing.T) {
 		_, err := n.Exec("acme", "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT count(*) FROM r")
 		ended <- err
 	}()
-	time.Sleep(2 * time.Second) // for the node to accept it
+	c.Eventually("the call runs", func() error {
+		var list struct{ Queries []struct{} }
+		if err := n.Admin("GET", "/v1/queries", nil, &list); err != nil || len(list.Queries) == 0 {
+			return fmt.Errorf("none is listed: %v", err)
+		}
+		return nil
+	})
 	n.Terminate()
 	if err := <-ended; harness.Code(err) == "" {
 		t.Errorf("the call got no answer: %v", err)
