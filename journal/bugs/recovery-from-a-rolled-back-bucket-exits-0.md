@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** That bucket is byte for byte what the loss of the cluster at the earlier moment would have left. No reader of it alone can tell the two apart, and `--lost-at` was optional.
 
-**Fix.** Without `--lost-at` or `--at` a recovery does all its work, and exits 3. With a time, it compares that with [the archive's record](../decisions/archive-record.md). A rollback of under a minute still passes, like [the last seconds](recovery-lacks-the-last-seconds.md).
+**Fix.** Without `--lost-at` or `--at` a recovery does all its work, and exits 3 unless it sees the cluster alive. With a time, it compares that with [the archive's record](../decisions/archive-record.md). A rollback of under a minute still passes, like [the last seconds](recovery-lacks-the-last-seconds.md).
 
-**Test.** `TestARecoveryIsCompleteOnlyAsFarAsTheArchiveShows` and `TestARecoverySaysIfTheArchiveEndsLongBeforeItsCluster` in `test/backup`.
+**Test.** `TestARecoveryFromABucketThatWasRolledBackIsNotComplete` and `TestARecoverySaysIfTheArchiveEndsLongBeforeItsCluster` in `test/backup`.
 
 **Cost.** A script must give `--lost-at`, if only as `unknown`.

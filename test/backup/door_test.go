@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -82,5 +83,20 @@ func TestAnImportedFileLeadsIntoNoEarlierDatabasesBackup(t *testing.T) {
 	s.want(0, "", "migrate --withdraw 001_more")
 	if code, out := s.try("db restore acme --before-migration 001_more"); code == 0 || !strings.Contains(out, "no saved state") {
 		t.Errorf("it exited with %d: %s", code, out)
+	}
+}
+
+func TestAnUndeleteOfAnEarlierStateLeavesTheFeedOn(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	before := s.bookmark("acme")
+	s.want(0, "", "feed on acme")
+	s.must(s.node().Delete("acme"))
+	s.want(0, "Undeleted", "db undelete acme --at", before)
+	var feed struct{ On bool }
+	if s.must(s.node().Admin(http.MethodGet, "/v1/databases/acme/feed", nil, &feed)); !feed.On {
+		t.Error("it is off")
 	}
 }

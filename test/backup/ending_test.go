@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -129,4 +130,23 @@ func TestARecoverySaysIfEveryTraceOfADeletionIsLost(t *testing.T) {
 		}
 	}
 	s.want(3, "may have been deleted", "backup recover --lost-at unknown --from", s.bucket.URL)
+}
+
+func TestARecoveryFromABucketThatWasRolledBackIsNotComplete(t *testing.T) {
+	t.Parallel()
+	s, earlier := newSite(t, 1), filepath.Join(t.TempDir(), "earlier")
+	s.create("acme")
+	s.start()
+	s.Nodes[0].Stop()
+	s.must(os.CopyFS(earlier, os.DirFS(s.bucket.Dir)))
+	s.Nodes[0].Start()
+	s.WaitReady()
+	s.exec("acme", insert)
+	written := now()
+	s.awaitSaved()
+	s = s.destroy()
+	s.must(errors.Join(os.RemoveAll(s.bucket.Dir), os.CopyFS(s.bucket.Dir, os.DirFS(earlier))))
+	s.want(3, "repeat this with --lost-at", "backup recover --from", s.bucket.URL)
+	s.wantRows("acme", 0)
+	s.sibling().want(3, "only known to be whole up to", "backup recover --at "+written, "--from", s.bucket.URL)
 }

@@ -56,7 +56,11 @@ func TestAnUndeleteThatIsUnderWayDoesNotOutlastAnErasure(t *testing.T) {
 		code, _ := s.try("db undelete acme")
 		undeleted <- code
 	}()
-	<-downloaded
+	select {
+	case <-downloaded:
+	case code := <-undeleted:
+		t.Fatalf("the undelete exited with %d before its download", code)
+	}
 	code, out := s.try("db erase acme --yes")
 	if close(erased); code != 0 || <-undeleted == 0 {
 		t.Errorf("both have succeeded, or the erasure has not: %s", out)

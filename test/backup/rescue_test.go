@@ -170,3 +170,17 @@ func TestARescueGoesOnFromTheBackupIfTheSurvivorHasNoRoom(t *testing.T) {
 	s.Eventually("it is rescued", func() error { _, err := s.node().Exec("acme", "SELECT 1"); return err })
 	s.wantRows("acme", 1)
 }
+
+func TestARescueOfTheRootKeepsTheFeedThatOnlyTheBackupKnows(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	s.leaveBehind(func() { s.try("feed on --all") }) // which may wait in vain for the node that is away
+	s.awaitOutput("Rescued 1 of", rescueAll)
+	var feed struct{ On bool }
+	s.Eventually("it answers", func() error { return s.node().Admin(http.MethodGet, "/v1/feed", nil, &feed) })
+	if !feed.On {
+		t.Error("it is off")
+	}
+}

@@ -198,5 +198,7 @@ func TestOneBrokenDownloadOfThePresentEndsNoRestore(t *testing.T) {
 	s.bookmark("acme")
 	var downloads atomic.Int64
 	s.bucket.BreakGet(func(key string) bool { return strings.HasSuffix(key, ".base") && downloads.Add(1) == 2 })
-	s.want(0, "Restored", "db restore acme --at", empty)
+	if s.want(0, "Restored", "db restore acme --at", empty); downloads.Load() < 3 {
+		t.Errorf("the present was not read back again: %d downloads", downloads.Load())
+	}
 }

@@ -237,10 +237,17 @@ func TestACopyWithoutItsRootIsNotAdmitted(t *testing.T) {
 	s.forgetPlaces(s.Nodes...)
 	s.Nodes[0].Start()
 	time.Sleep(45 * time.Second)
-	for _, path := range storetest.Files(t, s.Nodes[0].Dir, ".place") {
-		if place, _ := os.ReadFile(path); bytes.Count(place, []byte("\n")) == 1 { // a watch has a second line
-			t.Error("it has been admitted")
+	var place []byte
+	s.Eventually("it notes its place", func() error {
+		for _, path := range storetest.Files(t, s.Nodes[0].Dir, ".place") {
+			if place, _ = os.ReadFile(path); len(place) > 0 {
+				return nil
+			}
 		}
+		return os.ErrNotExist
+	})
+	if bytes.Count(place, []byte("\n")) != 2 { // a watch has a second line
+		t.Errorf("it has been admitted: %q", place)
 	}
 }
 
