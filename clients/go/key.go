@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sync"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 // WithKey names the one piece of work that is done with the context, so that it is applied at most
@@ -15,7 +17,8 @@ import (
 //   - A write outside a transaction, or a [Batch], gets the result of the first with the key. It
 //     gets [ErrKeyUsed] if its SQL or arguments differ, or after ten minutes.
 //   - Once a transaction of the context has committed, a further write fails with [ErrPartlyApplied], and so does each repeat.
-//     After one that was rolled back, the context can write no more. So call WithKey anew for each repeat.
+//     After one that was rolled back, no other write can have the key. A transaction counts as a repeat, and as neither,
+//     if its first statement and its first write are the same but for times. Otherwise call WithKey anew for each repeat.
 //
 // The keys of transactions are apart from the others.
 func WithKey(ctx context.Context, text string) context.Context {
@@ -34,6 +37,8 @@ type key struct {
 	sentTo      *database    // where a transaction has committed with it, or may have
 	committed   bool         // it has
 	unspentAt   *database    // where one has changed nothing, and left it free
+	rolledBack  bool         // the application has rolled the last one back
+	last        trace        // of that, or of the one that has committed
 	byStatement bool         // a write outside a transaction has
 	failure     *Error       // why nothing more can be written under it
 	found       bool         // that is an earlier caller's commit
@@ -90,10 +95,14 @@ func (k *key) giveBack(tx *transaction, rolledBack bool) {
 		return
 	}
 	k.holder = nil
-	if rolledBack && k.failure == nil && tx.run.refusal() == nil {
-		k.failure = k.refusal("the transaction that the key names has been rolled back, so no other write can have it; " +
-			"write with another context, or call WithKey anew to repeat the work")
+	if rolledBack && !k.rolledBack && tx.run.refusal() == nil {
+		k.rolledBack, k.last = true, tx.trace
 	}
+}
+
+func (k *key) afterRollback() *Error {
+	return k.refusal("the transaction that the key names has been rolled back, so no other write can have it; " +
+		"write with another context, or call WithKey anew to repeat the work")
 }
 
 // leaveUnspent follows a transaction that has changed nothing.
@@ -110,27 +119,30 @@ func (k *key) takeUnspent() (d *database) {
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.isFree() && !k.byStatement {
+	if k.isFree() && !k.byStatement && !k.rolledBack {
 		d, k.unspentAt = k.unspentAt, nil
 	}
 	return d
 }
 
 // whyNot returns why its transaction can no longer commit, or nil. k may be nil.
-func (k *key) whyNot() *Error {
+func (k *key) whyNot(tx *transaction) *Error {
 	if k == nil {
 		return nil
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.failure == nil && k.rolledBack && !tx.trace.repeats(k.last) {
+		return k.afterRollback()
+	}
 	return k.failure.clone()
 }
 
 // commit makes the call that spends it for its transaction.
-func (k *key) commit(d *database, send func() *Error) *Error {
+func (k *key) commit(d *database, tx *transaction, send func() *Error) *Error {
 	k.mu.Lock()
 	sentBefore, err := k.sentTo, k.failure.clone()
-	k.sentTo = d
+	k.sentTo, k.last = d, tx.trace
 	k.mu.Unlock()
 	if err == nil {
 		err = send()
@@ -146,10 +158,12 @@ func (k *key) commit(d *database, send func() *Error) *Error {
 // write makes a call outside a transaction. A node tells a second one from a repeat by its bytes.
 func (k *key) write(ctx context.Context, send func() *Error) *Error {
 	k.mu.Lock()
-	free := k.isFree()
+	free, rolledBack := k.isFree(), k.rolledBack
 	k.mu.Unlock()
 	if !free {
-		return k.refuseWrite(ctx)
+		return k.refuseWrite(ctx, trace{})
+	} else if rolledBack {
+		return k.afterRollback()
 	}
 	err := send()
 	k.mu.Lock()
@@ -165,11 +179,14 @@ func (k *key) hasCommitted() bool {
 }
 
 // refuseWrite returns the error of a write that cannot have it. A transaction that still has it can then no longer commit.
-func (k *key) refuseWrite(ctx context.Context) *Error {
+func (k *key) refuseWrite(ctx context.Context, of trace) *Error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.failure != nil {
 		return k.failure.clone()
+	} else if k.committed && of.firstWrite == k.last.firstWrite && of.firstWrite != 0 && of.repeats(k.last) {
+		const message = hrana.CodeKeyCommitted + ": this repeats a transaction that has committed with the key"
+		return &Error{Outcome: ErrKeyCommitted, Code: hrana.CodeKeyCommitted, Message: message, Key: k.text}
 	}
 	k.failure = k.refusal("a key names one write, batch or transaction, and this is a second; put both in one")
 	if k.committed || k.byStatement {

@@ -389,6 +389,33 @@ func TestTransactKnowsWhatItsFunctionHasEnded(t *testing.T) {
 	})
 }
 
+func TestOneKeyedContextTellsARepeatFromOtherWork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l, db := connect(t, script(delivered), Config{})
+		ctx, own := WithKey(t.Context(), "k"), errors.New("the application's own")
+		for i, step := range []struct {
+			row        string
+			ends, want error
+		}{
+			{"pay", own, own}, {"note", nil, ErrNotApplied}, {"pay", nil, nil}, {"pay", nil, ErrKeyCommitted},
+			{"pay", nil, ErrKeyCommitted}, {"more", nil, ErrPartlyApplied}, {"pay", nil, ErrPartlyApplied},
+		} {
+			time.Sleep(time.Second)
+			err := Transact(ctx, db, func(tx *sql.Tx) error {
+				_, err := tx.Exec("INSERT ?, ?", step.row, time.Now())
+				return errors.Join(err, step.ends)
+			})
+			if !errors.Is(err, step.want) {
+				t.Errorf("step %d: got %v, want %v", i, err, step.want)
+			}
+		}
+		if len(l.rows) != 1 || l.rows["pay"] != 1 {
+			t.Errorf("the rows are %v", l.rows)
+		}
+	})
+}
+
 func TestTheTimeoutCoversTheWaitForAConnection(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"batch", "transact"} {

@@ -138,12 +138,15 @@ func cutStatement(script string) (s statement, rest string) {
 	case s.verb == verbRollback && slices.Contains(head, "to"):
 		s.verb = verbRollbackTo
 	case s.verb == verbPragma:
-		name, sets := settingOf(head[1:])
-		if name != "" {
-			s.verb = verbRead // all that it changes is in the baton
-		}
-		if sets {
-			s.setting = name
+		name, sets := pragmaOf(head[1:])
+		isOfStream := slices.Contains(streamSettings, name)
+		switch {
+		case isOfStream && sets:
+			s.verb, s.setting = verbRead, name // all that it changes is in the baton
+		case isOfStream:
+			s.verb = verbRead
+		case sets && (name == "user_version" || name == "application_id"):
+			s.verb = verbWrite
 		}
 	}
 	return s, rest
@@ -163,18 +166,15 @@ func creates(head []string, what string) bool {
 	return head[1] == what || temporary && what == "trigger" && len(head) > 2 && head[2] == what
 }
 
-// settingOf takes the words after PRAGMA. The name is empty unless it is one of streamSettings.
-func settingOf(words []string) (name string, sets bool) {
+// pragmaOf takes the words after PRAGMA.
+func pragmaOf(words []string) (name string, sets bool) {
 	if len(words) > 2 && words[1] == "." {
 		words = words[2:]
 	}
 	if len(words) == 0 {
 		return "", false
 	}
-	if name = strings.Trim(words[0], "\"'`[]"); !slices.Contains(streamSettings, name) {
-		return "", false
-	}
-	return name, len(words) > 1
+	return strings.Trim(words[0], "\"'`[]"), len(words) > 1
 }
 
 func (s *statement) addParameter(token string, indexed map[string]bool) {

@@ -25,6 +25,7 @@ type transaction struct {
 	err            *Error // why it cannot go on
 	inDoubt        bool   // its COMMIT has had no definite answer
 	run            *run
+	trace          trace // if it has either key
 	// values are those of the context that began it, for Config.TokenFor.
 	values context.Context
 }
@@ -78,6 +79,7 @@ func (c *conn) begin(ctx context.Context, opener step) *Error {
 	} else if opener.verb != verbBegin {
 		return misuse("a transaction with a key must begin with BEGIN, and not with a savepoint")
 	}
+	tx.trace.work = tx.run.outermost()
 	taken, err := key.take(tx)
 	if err != nil {
 		return err
@@ -109,15 +111,15 @@ func (tx *transaction) whyNotWrite(ctx context.Context) *Error {
 	if err := tx.run.refusal(); err != nil {
 		return err
 	} else if tx.deniedKey != nil {
-		return tx.deniedKey.refuseWrite(ctx)
+		return tx.deniedKey.refuseWrite(ctx, tx.trace)
 	}
 	switch given, err := keyOf(ctx); {
 	case err != nil:
 		return err
 	case given == nil || given.text == tx.key.name():
-		return tx.key.whyNot()
+		return tx.key.whyNot(tx)
 	case given.hasCommitted():
-		return given.refuseWrite(ctx)
+		return given.refuseWrite(ctx, trace{})
 	default:
 		return given.refusal("this transaction began without the key; give the key's context to BeginTx")
 	}
@@ -163,6 +165,9 @@ func (c *conn) runInside(ctx context.Context, steps []step) (*reply, *Error) {
 		return nil, tx.err.clone()
 	} else if err := checkCounters(steps, c.lacks); err != nil {
 		return nil, err
+	}
+	if tx.key != nil || tx.deniedKey != nil {
+		tx.trace.note(steps)
 	}
 	if writes(steps) {
 		if err := tx.whyNotWrite(ctx); err != nil {
@@ -297,7 +302,7 @@ func (c *conn) sendCommit(ctx context.Context, ender step) (r *reply, err *Error
 	if tx.key == nil {
 		err = commitIn(ctx, tx.run, tx, ask)
 	} else {
-		err = tx.key.commit(c.database, func() *Error { return commitIn(ctx, tx.run, tx.key.text, ask) })
+		err = tx.key.commit(c.database, tx, func() *Error { return commitIn(ctx, tx.run, tx.key.text, ask) })
 	}
 	if err != nil && r == nil {
 		return nil, stillInDoubt(err, asking)

@@ -167,8 +167,8 @@ var clientCases = map[string]clientCase{
 		outcomes: "ok", stored: "a b lost",
 	},
 	"the error of work that has committed is partly applied": {
-		program:  []op{retry(insert("a"), badRow), retry(badRow)},
-		outcomes: "partly_applied not_applied", stored: "a",
+		program:  []op{retry(insert("a"), badRow), retry(badRow), retry(statement("PRAGMA user_version = 1"), badRow)},
+		outcomes: "partly_applied not_applied partly_applied", stored: "a",
 	},
 }
 

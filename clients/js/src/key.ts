@@ -27,6 +27,8 @@ export class Key {
   failure: Failure | undefined;
   /** What its work has left running is other work. */
   finished = false;
+  /** Its work has returned or thrown. */
+  ended = false;
   readonly #outer = currentKey();
   /** The write or the transaction that has it. */
   #holder: { who: object; run: Run | undefined } | undefined;
@@ -37,6 +39,7 @@ export class Key {
     if (typeof text !== "string" || text === "" || text.length > 255 || !fitsHeader(text)) {
       throw refusal("SQLITE_MISUSE", "a key must have 1 to 255 printable ASCII characters, and no space at either end");
     }
+    if (this.#outer !== undefined) this.#outer.used = true;
   }
 
   get isFree(): boolean {
@@ -84,6 +87,7 @@ export class Key {
 
   /** Comes as its work ends. A transaction that is still open may go on only if that has returned. */
   async end(returned: boolean): Promise<void> {
+    this.ended = true;
     const goesOn = returned && !this.ofOnce && this.#holder !== undefined;
     if (goesOn && !this.committed) return;
     if (this.sentTo === undefined) this.#fail(AFTER_END);

@@ -30,6 +30,7 @@ const verbs = new Map<string, Verb>([
   ["select", "read"], ["values", "read"], ["explain", "read"], ["pragma", "pragma"], ["begin", "begin"],
   ["commit", "commit"], ["end", "commit"], ["rollback", "rollback"], ["savepoint", "savepoint"], ["release", "savepoint"],
 ]);
+const storedPragmas = new Set(["user_version", "application_id"]);
 const setBy = new Map([["insert", LAST_ROWID | CHANGES], ["replace", LAST_ROWID | CHANGES], ["update", CHANGES], ["delete", CHANGES]]);
 const counterOf = new Map([["last_insert_rowid", LAST_ROWID], ["changes", CHANGES]]);
 
@@ -100,6 +101,7 @@ class Statement {
       const [word = "", argument] = head.slice(head[2] === "." ? 3 : 1);
       const name = word.replace(/["'`[\]]/g, "");
       if (initialSettings.has(name)) [s.verb, s.setting] = ["read", argument && name];
+      else if (storedPragmas.has(name) && argument !== undefined) s.verb = "write";
     }
     return s;
   }

@@ -248,6 +248,7 @@ export class Transaction implements LibsqlTransaction {
   async #commit(): Promise<void> {
     if (this.#committed) return; // an error would say that it has not
     this.#checkOpen();
+    if (this.#key?.ended) this.#wrote = this.#changed = true; // no other transaction can follow
     if (this.#key !== undefined && !this.#changed) { // an ORM may go on to the transaction that the key is meant for
       [this.#key.unspentAt, this.#wrote] = [this.#database, false];
       this.#key.giveBack(this);

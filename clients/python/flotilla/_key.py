@@ -29,11 +29,14 @@ class Key:
         if not 0 < len(text) <= 255 or not fits_header(text):
             raise ProgrammingError("a key must have 1 to 255 printable ASCII characters, and no space at either end")
         self.text, self.of_once, self.outer = text, of_once, current_key()
+        if self.outer:
+            self.outer.used = True
         self.used = False  # its work has reached a database within its context
         self.committed = False
         self.sent_to: Database | None = None  # where it has committed, or may have
         self.unspent_at: Database | None = None  # where a transaction with it has changed nothing, and left it free
         self.failure: Failure | None = None  # why nothing more can be written under it
+        self.ended = False  # its block has been left
         self.finished = False  # what its work has left running is other work
         self.holder: object | None = None  # the write or the transaction that has it
         self._idle_calls = 0  # the writes outside a transaction that have changed no row
@@ -106,7 +109,7 @@ class Key:
 
     def end(self, returned: bool) -> None:
         """Comes as its block is left. A transaction that is still open may go on only if the block has returned."""
-        self.finished = self.committed and not self.failure
+        self.ended, self.finished = True, self.committed and not self.failure
         goes_on = returned and not self.of_once and self.holder is not None
         if not self.finished and not goes_on:
             self._fail(_AFTER_END)

@@ -19,10 +19,9 @@ _NO_WORD = f"[^{_MEMBERS['w']}]"
 _PIECES = re.compile(r"\[\^?\]?(?:\[:\w+:\]|\\.|[^\]])*\]|\\.|\$|\{,\d+\}", re.S)
 _IS_MULTILINE = re.compile(r"\(\?[a-zA-Z]*m")
 # RE2 cannot look around, so a boundary can only be a character that is taken along, beside one that is surely of a word.
-_OF_A_WORD = r"\\[wd]|\((?:\?:)?\w+(?:\|\w+)*\)"
+_OF_A_WORD = r"\\[wd]|\[(?:[a-z]-[a-z]|[A-Z]-[A-Z]|[0-9]-[0-9]|\w)+\]|\((?:\?:)?\w+(?:\|\w+)*\)"
 _FIRST_BOUNDARY = re.compile(rf"\A(\(\?[a-z]+\))?\\b(?=(?:{_OF_A_WORD}|\w)(?![?*]|\{{[0,]))")
 _LAST_BOUNDARY = re.compile(rf"(?<!\\)((?:{_OF_A_WORD}|\w)(?:\+|\{{[1-9][\d,]*\}})?)\\b\Z")
-
 
 
 def _member(escape: re.Match[str]) -> str:
@@ -51,7 +50,7 @@ def translate(pattern: str) -> str:
     return _PIECES.sub(piece, _LAST_BOUNDARY.sub(lambda m: rf"{m[1]}(?:\z|{_NO_WORD})", bounded))
 
 
-_OPERATOR = re.compile(r"REGEXP\s")  # and not the function
+_OPERATOR = re.compile(r"REGEXP\s", re.I)  # and not the function
 _IGNORING_CASE = ["'(?i)'", "|", "|"]  # as Django puts it ahead of a pattern
 _FAILING = "(?P<a computed pattern cannot have the classes of words, digits and spaces, nor boundaries"
 
@@ -75,7 +74,7 @@ def _failing_if_it_differs(sql: str) -> str:
 
 def translate_all(sql: str, parameters: Sequence[Any]) -> tuple[str, Sequence[Any]]:
     """Returns a statement whose placeholders are ?, and its arguments, with the pattern of each REGEXP translated."""
-    if "REGEXP" not in sql or "sqlite_master" in sql:  # as Django searches the schema
+    if "regexp" not in sql.lower() or "sqlite_master" in sql:  # as Django searches the schema
         return sql, parameters
     found = list(tokens(sql))
     texts, arguments, pieces, end = [match[0] for match in found], list(parameters), list[str](), 0
@@ -84,6 +83,8 @@ def translate_all(sql: str, parameters: Sequence[Any]) -> tuple[str, Sequence[An
         operand = texts[first:][:_operand_length(texts[first:])]
         if not operand or found[first].start() < end:
             continue
+        if operand == ["(", "?", ")"]:
+            operand = ["?"]
         start, stop, index = found[first].start(), found[first + len(operand) - 1].end(), texts[:first].count("?")
         if operand != ["?"]:
             is_literal = all(text[0] == "'" for text in operand)

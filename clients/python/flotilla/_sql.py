@@ -33,6 +33,7 @@ _VERBS = {
     "select": Verb.READ, "values": Verb.READ, "explain": Verb.READ, "pragma": Verb.PRAGMA, "begin": Verb.BEGIN, "commit": Verb.COMMIT,
     "end": Verb.COMMIT, "rollback": Verb.ROLLBACK, "savepoint": Verb.SAVEPOINT, "release": Verb.SAVEPOINT,
 }
+_STORED_PRAGMAS = ("user_version", "application_id")
 _SET_BY = {"insert": ALL_COUNTERS, "replace": ALL_COUNTERS, "update": CHANGES, "delete": CHANGES}
 _COUNTER_OF = {"last_insert_rowid": LAST_ROWID, "changes": CHANGES}
 
@@ -115,6 +116,8 @@ class _Reader:
             name = rest[0].strip("\"'`[]") if rest else ""
             if name in INITIAL_SETTINGS:  # all that it changes is in the baton
                 verb, setting = Verb.READ, name if len(rest) > 1 else None
+            elif name in _STORED_PRAGMAS and len(rest) > 1:
+                verb = Verb.WRITE
         return Statement(sql, verb, word, setting, tuple(self.names), self.reads, _SET_BY.get(word, 0), head[1:] in ([], ["transaction"]))
 
 

@@ -127,6 +127,7 @@ class Stream:
             return
         if tx.failure:
             raise tx.failure.error()
+        even_if_unchanged |= tx.key is not None and tx.key.ended  # no other transaction can follow
         if tx.key and not tx.changed and not even_if_unchanged:  # an ORM may go on to the transaction that the key is meant for
             tx.key.unspent_at, tx.wrote = self.database, False
             tx.key.give_back(tx)

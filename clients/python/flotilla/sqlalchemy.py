@@ -92,7 +92,7 @@ class Dialect(SQLiteDialect):
         cursor.execute(*translate_all(statement, parameters) if isinstance(parameters, (tuple, list)) else (statement, parameters))
 
     def do_executemany(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
-        if "REGEXP" in statement:
+        if "regexp" in statement.lower():
             translated = [translate_all(statement, arguments) for arguments in parameters]
             statement, parameters = translated[0][0], [arguments for _, arguments in translated]
         cursor.executemany(statement, parameters)

@@ -239,7 +239,9 @@ test("other callers get only the PRAGMAs that stand at a commit", async () => {
 test("withKey fails if its work has made no call in its context", async () => {
   const { db } = await open();
   await assert.rejects(withKey("k", AsyncResource.bind(() => db.execute(insert))), { outcome: "unknown", message: /made no call/ });
-  await withKey("k", () => db.execute("SELECT 1"));
+  await withKey("outer", () => withKey("k", () => db.execute("SELECT 1")));
+  await (await withKey("unchanged", () => db.transaction())).commit();
+  await assert.rejects(withKey("unchanged", () => db.transaction()), { outcome: "key_committed" });
 });
 
 test("an answer to another request is none", async () => {

@@ -171,6 +171,10 @@ def test_a_write_belongs_within_the_block_of_its_key(db: Connection, stored: Sto
     with fails(flotilla.OperationalError, Outcome.KEY_COMMITTED), db, flotilla.with_key("k"):
         db.execute("INSERT INTO t VALUES (2)")
     assert stored() == "2"
+    with db, flotilla.with_key("unchanged"):
+        db.execute("DELETE FROM t WHERE 0")
+    with fails(flotilla.OperationalError, Outcome.KEY_COMMITTED), flotilla.with_key("outer"), flotilla.with_key("unchanged"):
+        db.execute("DELETE FROM t")
 
 
 def test_what_changes_no_row_leaves_the_key_to_the_rest(db: Connection, stored: Stored) -> None:
@@ -360,10 +364,10 @@ def test_patterns_have_the_meaning_that_they_have_in_python(db: Connection) -> N
     texts = ["Müller", "José Ng", "a_b", "١٢٣", "12", "x\n", "a\u00a0b", "", "é-é", "über uber", "a$b", "a\\b", "²"]
     patterns = [
         r"^\w+$", r"^[\w ]+$", r"\W", r"^[^\W\d_]+$", r"^\d+$", r"\D", r"[\D]", r"\s", r"^\S+$", r"^[\s\S]$", r"^[\S]+\Z", r"x$", r"(?m)x$", r"x\Z",
-        r"\bber\b", r"\buber\b", r"(?i)\b(ng|müller)\b", r"\b\d{2}\b", r"^\d{,2}$", r"[$]", r"\$", r"a\\b", r"[]\w]", r"(?i)^\w{6}$",
+        r"\bber\b", r"\buber\b", r"(?i)\b(ng|müller)\b", r"\b\d{2}\b", r"\b[a-z]+\b", r"^\d{,2}$", r"[$]", r"\$", r"a\\b", r"[]\w]", r"(?i)^\w{6}$",
     ]
     for pattern in patterns:
-        for sql, arguments in [("SELECT ? REGEXP ?", [pattern]), (f"SELECT ? REGEXP '{pattern}'", [])]:
+        for sql, arguments in [("SELECT ? REGEXP ?", [pattern]), ("SELECT ? regexp (?)", [pattern]), (f"SELECT ? REGEXP '{pattern}'", [])]:
             ours = db.batch([_patterns.translate_all(sql, [text, *arguments]) for text in texts])
             assert [bool(cursor.fetchone()[0]) for cursor in ours] == [bool(re.search(pattern, text)) for text in texts], pattern
     for pattern in (r"a\bb", r"\B", r"\b-"):

@@ -122,9 +122,14 @@ def test_atomic_does_not_return_if_its_transaction_is_lost(proxy: Proxy, monkeyp
         with contextlib.suppress(DatabaseError), transaction.atomic():
             entry.line_set.create()
 
-    proxy.fates += [("books_line", "lost")] * 2
+    proxy.fates += [("books_line", "lost")] * 3
     with pytest.raises(flotilla.OperationalError, match="is lost"):
         post()
+    try:
+        raise KeyError
+    except KeyError:
+        with pytest.raises(flotilla.OperationalError, match="is lost"):
+            post()
     flotilla.retry(post)
     assert Entry.objects.filter(memo="lost").count() == Line.objects.filter(entry__memo="lost").count() == 1
     connection.close()

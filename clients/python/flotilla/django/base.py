@@ -125,6 +125,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
     introspection_class = DatabaseIntrospection
     ops_class = DatabaseOperations
     _lost: BaseException | None = None  # why the open transaction could not go back to a savepoint
+    _handled: BaseException | None = None  # by the code that began it
 
     def get_connection_params(self) -> dict[str, Any]:
         settings = self.settings_dict
@@ -145,7 +146,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
         return False
 
     def _start_transaction_under_autocommit(self) -> None:
-        self._lost = None
+        self._lost, self._handled = None, sys.exc_info()[1]
         self.cursor().execute("BEGIN IMMEDIATE")
 
     def _savepoint_rollback(self, sid: str) -> None:
@@ -161,5 +162,5 @@ class DatabaseWrapper(base.DatabaseWrapper):
         `atomic()` seems to have committed. It would swallow an error of its own here too."""
         lost, self._lost = self._lost, None
         super().rollback()
-        if lost and self.commit_on_exit and sys.exc_info()[0] is None:
+        if lost and self.commit_on_exit and sys.exc_info()[1] in (None, self._handled):
             raise lost
