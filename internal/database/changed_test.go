@@ -1,9 +1,11 @@
 package database
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/database/stock"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestTextThatGosDriverHasReplacedIsRefused(t *testing.T) {
@@ -14,6 +16,7 @@ func TestTextThatGosDriverHasReplacedIsRefused(t *testing.T) {
 	}
 	h.client().expectFrom(stock.GoDriver, "SQLITE_MISUSE", insert(`M\ufffdller`))
 	h.client().expectFrom(stock.GoDriver, "SQLITE_MISUSE", insert(`\\ufffd\\\ufffd`))
+	h.client().expectFrom(stock.GoDriver, "SQLITE_MISUSE", "INSERT INTO t VALUES ('M\ufffdller')")
 	h.expect("1", all)
 	h.client().expectFrom(stock.GoDriver, "ok ok", insert("M\ufffdller"), insert(`C:\\ufffd`))
 	h.expect("ok", insert(`another client's \ufffd`))
@@ -26,7 +29,23 @@ func TestAnOffsetThatTheNativeClientMayHaveSwappedIsRefused(t *testing.T) {
 	h.client().expectFrom(stock.Native, "SQLITE_MISUSE", trim+";")
 	h.client().expectFrom(stock.Native, "1", "SELECT a FROM t LIMIT 1 OFFSET 0;")
 	h.client().expectFrom(stock.Native, "ok", "UPDATE t SET a = 'LIMIT 1 OFFSET 2';")
-	h.client().expectFrom(stock.Native, "ok", trim)
+	h.client().expectFrom(stock.Native, "ok", "DELETE FROM t WHERE a IN (SELECT a FROM t LIMIT - 1 OFFSET 2);")
+	onCursor := `{"batch":{"steps":[{"stmt":{"sql":"DELETE FROM t WHERE a IN (SELECT a FROM t LIMIT 2 OFFSET - 1) RETURNING a;"}}]}}`
+	<-h.submit(Call{Kind: Cursor, Body: stock.Native.Sign([]byte(onCursor))})
+	h.expect("1", "SELECT count(*) FROM t")
+}
+
+func TestAReadThatTheNativeClientHasSwappedGivesNoWrongPage(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	h.expect("ok", insertTwo)
+	var broken error
+	c := h.client()
+	// This is how it sends LIMIT 1, 0, which has no row.
+	if got := c.read(h.submit(Call{Kind: PipelineV3, Body: stock.Native.Sign(body("", "SELECT a FROM t LIMIT 1 OFFSET 0;"))})); got == "1" {
+		broken = errors.New("it gets a row of another page")
+	}
+	knownbug.Expect(t, "native-client-swaps-limit-and-offset", broken)
 }
 
 func TestAScriptThatLeavesASettingToLaterCallsIsRefused(t *testing.T) {
@@ -45,7 +64,8 @@ func TestTheRowIDOfAnInsertThatAddedNoRowIsNotStored(t *testing.T) {
 	const upsert = "INSERT INTO t (rowid, a) VALUES (1, 1) ON CONFLICT DO UPDATE SET a = a;"
 	h.expect("SQLITE_MISUSE ok", sequence(upsert+storesRowID), closeStream)
 	h.expect("1", all)
-	h.client().expectFrom(stock.GoDriver, "ok SQLITE_MISUSE", "UPDATE t SET a = 1", readsRowID)
+	h.client().expectFrom(stock.GoDriver, "ok SQLITE_MISUSE", "UPDATE t SET a = 1 -- exchanges", readsRowID)
+	h.expect("ok ok", sequence(upsert+"UPDATE t SET a = 2 WHERE rowid = last_insert_rowid() AND changes() = 1"), closeStream)
 }
 
 func TestAKeyKeepsItsClientsGuardsAndOutlastsItsBaton(t *testing.T) {

@@ -53,6 +53,9 @@ func (s *Stmt) Refuse(lost LostCounters) { s.lost = lost }
 // Inserts reports whether the statement is an INSERT.
 func (s *Stmt) Inserts() bool { return s.inserts }
 
+// ReadsChanges reports whether it calls changes().
+func (s *Stmt) ReadsChanges() bool { return s.readsChanges }
+
 func (s *Stmt) terms() C.fl_terms {
 	flag := func(b bool) C.char { return C.char(cBool(b)) }
 	return C.fl_terms{

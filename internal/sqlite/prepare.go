@@ -221,6 +221,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		s.mayAct, s.sql = true, string(sql)
 	}
 	s.inserts, s.readsCounter, s.reshapes = c.guard.inserts, c.guard.readsCounter, c.guard.reshapes
+	s.readsChanges = c.guard.readsChanges
 	s.returnsRowID = c.guard.readsRowID && s.inserts && onlyReturnsRowID(sql)
 	return s, rest, nil
 }

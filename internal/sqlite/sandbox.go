@@ -62,6 +62,7 @@ type sighting struct {
 	counts       bool            // one of its triggers or views calls changes()
 	readsCounter bool            // or last_insert_rowid()
 	readsRowID   bool            // it, or one of those, calls last_insert_rowid()
+	readsChanges bool            // or changes()
 	inserts      bool            // outside triggers
 	asksVersion  bool            // see dataVersionRefusal
 	writes       []string        // the tenant's tables that it inserts into or updates, by triggers and keys too
@@ -144,6 +145,7 @@ func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 		rowID := strings.EqualFold(function, "last_insert_rowid")
 		c.guard.readsCounter = c.guard.readsCounter || inTrigger && (changes || rowID)
 		c.guard.readsRowID = c.guard.readsRowID || rowID
+		c.guard.readsChanges = c.guard.readsChanges || changes
 	case C.SQLITE_DROP_TABLE, C.SQLITE_DROP_VTABLE:
 		c.guard.dropped = name
 	case C.SQLITE_CREATE_TABLE, C.SQLITE_CREATE_VTABLE, C.SQLITE_CREATE_INDEX, C.SQLITE_CREATE_VIEW,

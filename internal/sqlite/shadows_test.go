@@ -10,9 +10,7 @@ import (
 
 func TestNoVirtualTableTakesANameThatWouldFreezeATable(t *testing.T) {
 	c := open(t, new(memFile), "CREATE TABLE notes_content(body)")
-	if c.Query("CREATE VIRTUAL TABLE search USING fts5(body, content = notes_content)", nil, nil) != nil {
-		t.Skip("it needs the tag sqlite_fts5")
-	}
+	expect(t, c, "CREATE VIRTUAL TABLE search USING fts5(body, content = notes_content)", "")
 	for _, sql := range []string{
 		"CREATE VIRTUAL TABLE notes USING fts5(body, content = notes_content)", "CREATE VIRTUAL TABLE notes USING fts4(body, content=notes_content)",
 		"ALTER TABLE search RENAME TO notes",

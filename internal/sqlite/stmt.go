@@ -76,6 +76,7 @@ type Stmt struct {
 	mayAct       bool // it may have the action of a foreign key
 	system       bool
 	private      bool // compiled by QueryPrivate
+	readsChanges bool
 	cached       bool
 	sharing      sharing
 	knowsTables  bool // see mayOpenShared

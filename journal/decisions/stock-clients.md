@@ -116,7 +116,7 @@ These are for `libsql-client-go`. [Flotilla's own client](../../docs/guides/appl
   The same can follow a `db.Begin()` whose node or network failed before its first statement, so retry for longer than that.
 - **Roll back after any error, and close a `sql.Conn` whose `Commit` got no answer.** Its transaction may still be open.
   The `ROLLBACK` that the driver adds to a text of several statements does not end a failed transaction.
-- On a `sql.Conn`, a PRAGMA lasts if it is not the first statement.
+- On a `sql.Conn`, `foreign_keys = OFF` lasts if it is not the first statement. The other settings [are refused](../bugs/stock-clients-lose-a-setting-or-change-a-value.md).
 
 ### drizzle-kit and Knex
 

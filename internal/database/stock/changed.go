@@ -24,23 +24,34 @@ func hasReplacedText(body []byte) bool {
 	}
 }
 
-const offsetSwapped = "this package's exec() turns LIMIT a, b into LIMIT a OFFSET b, which swaps them, and no node can tell which was " +
-	"written. Send this statement with prepare() and without a semicolon, or number the rows with row_number()"
+const replacedLiteral = "this statement has U+FFFD, which the driver puts in place of bytes that are not UTF-8; convert its text, " +
+	"or pass the value as an argument"
 
-// checkOffset is for a statement of the native client's exec(), which prints each anew, with a semicolon. That returns no rows.
-func (g *Guard) checkOffset(s *sqlite.Stmt, stmt *hrana.Stmt) error {
-	reprinted := g.call.Client == Native && !g.call.Stream.OnCursor && stmt != nil && bytes.HasSuffix(stmt.SQL, []byte(";"))
-	if !reprinted || s.ReadOnly() {
-		return nil
+const offsetSwapped = "this package turns LIMIT a, b into LIMIT a OFFSET b, which swaps them, and no node can tell which was " +
+	"written. Write LIMIT -1 OFFSET b, or number the rows with row_number()"
+
+// checkText refuses a statement whose client may have changed its meaning.
+func (g *Guard) checkText(s *sqlite.Stmt, stmt *hrana.Stmt) error {
+	switch from := g.call.Client; {
+	case stmt == nil:
+	case from == GoDriver && bytes.Contains(stmt.SQL, []byte("\ufffd")):
+		return from.refusal(replacedLiteral)
+	case from == Native && !s.ReadOnly() && maySwapOffset(stmt.SQL): // to refuse reads too would stop all paging
+		return from.refusal(offsetSwapped)
 	}
-	for w, limited := sqltext.Words(stmt.SQL), false; len(w) > 0; {
+	return nil
+}
+
+// maySwapOffset is for the native client, which prints each statement anew. Nobody writes LIMIT -1, b.
+func maySwapOffset(sql []byte) bool {
+	for w, limited := sqltext.Words(sql), false; len(w) > 0; {
 		if w.Take("LIMIT") {
-			limited = true
+			limited = !w.TakeByte('-') || !w.Take("1") || !w.Take("OFFSET")
 		} else if limited && w.Take("OFFSET") {
-			return g.call.Client.refusal(offsetSwapped)
+			return true
 		} else {
 			w.Next()
 		}
 	}
-	return nil
+	return false
 }

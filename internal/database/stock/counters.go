@@ -2,6 +2,7 @@ package stock
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -66,10 +67,11 @@ func (c *Call) hasOneStatement() bool {
 
 // mayReadCounter errs towards yes.
 func mayReadCounter(sql []byte) bool {
-	return bytes.Contains(bytes.ToLower(sql), []byte("last_insert_rowid")) || namesChanges(sql)
+	sql = bytes.ToLower(sql)
+	return bytes.Contains(sql, []byte("last_insert_rowid")) || bytes.Contains(sql, []byte("changes"))
 }
 
-func namesChanges(sql []byte) bool { return bytes.Contains(bytes.ToLower(sql), []byte("changes")) }
+var callOfChanges = regexp.MustCompile(`(?i)\b(total_)?changes\s*\(\s*\)`)
 
 const counterLost = "last_insert_rowid(), changes() or total_changes(), here or in a view, trigger or default, would give 0, " +
 	"since this stream is new, and knows nothing of what earlier calls wrote. Send both statements in one batch, script or " +
@@ -80,10 +82,10 @@ var (
 	errGosCounterLost = GoDriver.refusal(counterLost)
 )
 
-// readsChanges errs towards yes. It looks at a call once, however many statements ask.
+// readsChanges reports whether any statement of the call does. It looks at a call once, however many statements ask.
 func (g *Guard) readsChanges() bool {
 	if g.namesChanges == nil {
-		g.namesChanges = new(namesChanges(g.call.Body))
+		g.namesChanges = new(callOfChanges.Match(g.call.Body))
 	}
 	return *g.namesChanges
 }
@@ -99,8 +101,9 @@ func (g *Guard) lostCounters(s *sqlite.Stmt, inScript bool) (lost sqlite.LostCou
 	isHeld := !hidden && !g.call.Closes && g.conn.Autocommit()
 	mayStore := !s.ReadOnly() && !isHeld
 	if g.conn.LastInsertRowID() == 0 {
-		readsAlone := hidden && s.ReadOnly() && c.changed && !c.inserted && !g.readsChanges()
-		lost.RowID = mayStore && hidden || (unaware || mayStore) && !c.inserted || readsAlone
+		readsAlone := hidden && s.ReadOnly() && c.changed && !c.inserted && !s.ReadsChanges() && !g.readsChanges()
+		storesUnchecked := hidden && mayStore && !s.ReadsChanges() // by which it would know that no row was added
+		lost.RowID = storesUnchecked || (unaware || mayStore) && !c.inserted || readsAlone
 	}
 	lost.Changes = unaware && s.TotalChanges() == 0
 	lost.Total = lost.Changes && !inScript && g.conn.Autocommit() && g.call.hasOneStatement()

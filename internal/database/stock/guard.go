@@ -180,7 +180,7 @@ func (g *Guard) CheckStatement(s *sqlite.Stmt, stmt *hrana.Stmt, mayWrite bool) 
 		return nil
 	}
 	s.Refuse(g.lostCounters(s, stmt == nil))
-	err := cmp.Or(g.checkArguments(s, stmt), g.checkOffset(s, stmt))
+	err := cmp.Or(g.checkArguments(s, stmt), g.checkText(s, stmt))
 	if err == nil && mayWrite && !g.changed && g.conn.Autocommit() {
 		err = s.CheckCopy() // which an earlier call has made
 	}
