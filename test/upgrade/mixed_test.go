@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -82,7 +83,7 @@ func upgradeAndGoBack(t *testing.T, commit string, version format.Version) {
 	replace(released, harness.Stop, n2, n3)
 	m.workAt(n3)
 	awaitSaved(t, c)
-	m.do(n1, "backup", "verify")
+	m.verifyAtTheRelease(n1)
 
 	replace(today, harness.Stop, c.Nodes...)
 	m.do(n1, "cluster", "upgrade")
@@ -121,6 +122,22 @@ func (m *mixture) do(at *harness.Node, args ...string) string {
 	cmd := command(m.t, at, args...)
 	cmd.Path = cmp.Or(at.Binary, cmd.Path)
 	return run(m.t, cmd)
+}
+
+// briefAlarm is all the problems of a release's node that has just come to lead a database, and has yet to read its history.
+var briefAlarm = regexp.MustCompile(`Problems:\n(  - n\d: \d+ of its databases are not known to be saved up to \w+ ago\n)+  Check the store[^\n]*\nflotilla: `)
+
+// verifyAtTheRelease requires that a release finds the backup sound. It is asked again only after a briefAlarm.
+func (m *mixture) verifyAtTheRelease(at *harness.Node) {
+	m.c.Eventually("the release finds the backup sound", func() error {
+		cmd := command(m.t, at, "backup", "verify")
+		cmd.Path = at.Binary
+		out, err := cmd.CombinedOutput()
+		if err != nil && (!briefAlarm.Match(out) || !strings.Contains(string(out), " 0 gaps")) {
+			m.t.Fatalf("backup verify: %v\n%s", err, out)
+		}
+		return err
+	})
 }
 
 func clusterVersion(t *testing.T, n *harness.Node) format.Version {
