@@ -109,3 +109,15 @@ func TestASettingThatGosPoolMayDropIsRefusedOrNoted(t *testing.T) {
 	held.expectFrom(stock.GoDriver, "ok", keysOn)
 	h.client().expectFrom(stock.GoDriver, "ok", "DELETE FROM p")
 }
+
+func TestAKeyedCallOfGosIsTheSameOnAnyConnection(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	held := h.client()
+	held.expectFrom(stock.GoDriver, "1", all)
+	for baton, index := range map[string]string{held.baton: `,"replication_index":8`, "": ""} {
+		insert := `{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES (2) RETURNING a"` + index + `}}`
+		h.client().check(h.submit(Call{Key: "k", Body: stock.GoDriver.Sign(body(baton, insert))}), "2")
+	}
+	h.expect("1,2", all)
+}

@@ -11,6 +11,7 @@ Also: key-turns-off-the-serverless-guards, serverless-repeat-with-its-key-is-a-m
 **Cause.** A call names its client in its body, and a key's record has the hash of that body. So keyed calls went unnamed, and past every workaround. The hash also had the baton, which this client drops after a failure.
 
 **Fix.** Keyed calls go the way of all others. The hash leaves out the name, and that client's baton, so it is the same as an earlier node would have made.
+The tester of that fix met the same in Go, whose pooled connections each have their own baton and `replication_index`. Those are left out too (`database.TestAKeyedCallOfGosIsTheSameOnAnyConnection`).
 An earlier leader would hash the name too, so this waits for cluster version 5.
 
 **Tests.** `database.TestAKeyKeepsItsClientsGuardsAndOutlastsItsBaton` and `api.TestDenoIsKnownUnderAnyAgentAndAWholeTransactionGetsAKeyAtAnyURL`.

@@ -8,7 +8,6 @@ Each was seen once by a tester, or found by reading. None has a case.
 - A `PRAGMA foreign_keys = ON` that SQLite ignores, within a transaction, clears the note of a missed `OFF` all the same. A later cascade then runs, where on a file the keys would still be off.
 - Go stores `[]byte(nil)` as an empty blob, where a file has NULL.
 - A Go connector's hook gives each connection's first use a baton. There, `BEGIN IMMEDIATE` or a script without its `COMMIT` passes the guards, as it must on a `sql.Conn`.
-- A keyed Go call that is repeated on another pooled connection can have another `replication_index`, and so get `IDEMPOTENCY_MISMATCH`. `stock.AsRepeated` could leave that out.
 - On a socket with 512 requests in flight, or a pong that takes over a second, `closesAfter` misses the close, and a script without its `COMMIT` would succeed.
 - The console forgets `PRAGMA foreign_keys = OFF` when it is reloaded. After a pasted transaction is refused, it needs two `ROLLBACK`s.
 

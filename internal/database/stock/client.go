@@ -9,6 +9,7 @@ package stock
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/database/stream"
@@ -47,19 +48,25 @@ func (c Client) Sign(body []byte) []byte {
 }
 
 // AsRepeated returns what of a signed body stays the same when its application sends the call again, through any node. The
-// serverless client drops its baton after a failure.
+// serverless client drops its baton after a failure, and each connection of Go's pool has its own baton and index.
 func AsRepeated(body []byte) []byte {
 	client := Signer(body)
 	if client == AnyClient || client == Stateless { // whose body a node has made
 		return body
 	}
-	rest := body[len(clientFields[client]):]
-	if baton, has := bytes.CutPrefix(rest, []byte(`"baton":"`)); has && client == Serverless {
-		_, rest, _ = bytes.Cut(baton, []byte(`"`))
-		return slices.Concat([]byte(`{"baton":null`), rest)
+	start, rest := "{", body[len(clientFields[client]):]
+	if baton, has := bytes.CutPrefix(rest, []byte(`"baton":"`)); has && client != Native {
+		if _, rest, _ = bytes.Cut(baton, []byte(`",`)); client == Serverless {
+			start = `{"baton":null,`
+		}
 	}
-	return slices.Concat([]byte("{"), rest)
+	if client == GoDriver {
+		rest = goIndex.ReplaceAll(rest, nil)
+	}
+	return slices.Concat([]byte(start), rest)
 }
+
+var goIndex = regexp.MustCompile(`,"replication_index":\d+`)
 
 // Signer returns the client that has signed a body.
 func Signer(body []byte) Client {
