@@ -121,3 +121,17 @@ func TestAKeyedCallOfGosIsTheSameOnAnyConnection(t *testing.T) {
 	}
 	h.expect("1,2", all)
 }
+
+func TestABatchLeavesNoSettingInSilence(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{})
+	h.expect("ok", "CREATE TABLE checked (a CHECK (a > 0))")
+	c, batch := h.client(), batchOf("PRAGMA ignore_check_constraints = ON", "INSERT INTO checked VALUES (0)")
+	<-c.send(batch, closeStream)
+	<-h.client().send("INSERT OR IGNORE INTO checked VALUES (-1)", closeStream)
+	var broken error
+	if c.read(h.client().send("SELECT count(*) FROM checked")) == "1" {
+		broken = errors.New("the batch has run, and the next call has dropped its row")
+	}
+	knownbug.Expect(t, "batch-leaves-its-setting-in-silence", broken)
+}
