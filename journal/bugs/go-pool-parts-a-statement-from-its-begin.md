@@ -33,6 +33,6 @@ in which one goroutine calls `db.Begin()` and another sends the statement. The n
 To hold the statement until the twins differ does not help: the first program waits for its answer, and so does a `sql.Tx` that needs it. To run it inside the transaction would lose the twin's write at a `ROLLBACK`.
 
 **On a file** a program goes wrong in the same way only if another goroutine takes the connection. With one goroutine that sends a refused write again, the write joins the transaction there, and here it commits by itself after five seconds.
-This was once listed as no bug of ours, on the first row alone, until a reviewer ran the last.
+This was once listed as no bug of ours, on the first row alone, until a language model's check ran the last.
 
 **Test.** `clients.TestGoRunsNothingOutsideTheTransactionOfItsPool` has that program, and is expected to fail.

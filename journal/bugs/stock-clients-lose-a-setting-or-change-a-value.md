@@ -17,3 +17,4 @@ Also: script-loses-its-recursive-triggers, go-connectors-pragma-ends-with-its-fi
 **Tests.** `database/changed_test.go`.
 
 **Cost.** A sound `LIMIT a OFFSET b` in a write of that package is refused too, and so are those other settings on a `sql.Conn`, which 0.2 took. Each call of the Go driver is searched for the escape.
+Go cannot send a real U+FFFD in its SQL, and must use `char(65533)` or an argument. A write that asks `changes()` behind an upsert that has updated can still store 0, where a file stores an earlier row's id.
