@@ -11,6 +11,6 @@ Status: fixed
 **Fix.** Each call compares the process id, and a new process drops the sockets, the lock and the probes. So does each read of a streamed result. All three clients also send a `Flotilla-Echo` that differs each time, and take an answer with another for none.
 `X-Request-Id` would have worked with older nodes, but proxies replace it.
 
-**Test.** `test_a_forked_process_has_sockets_of_its_own`, which forks through libc; `test_an_answer_to_another_request_is_none` and its likes in Go and TypeScript; `api.TestAnAnswerNamesItsRequestAndACallForAnotherClusterIsRefused`.
+**Test.** `test_a_process_that_is_forked_in_c_drops_its_parents_socket`; `test_an_answer_to_another_request_is_none` and its likes in Go and TypeScript; `api.TestAnAnswerNamesItsRequestAndACallForAnotherClusterIsRefused`.
 
 **Cost.** Up to 90 bytes more in a request and its answer together with the cluster's name, and a call of `getpid`.

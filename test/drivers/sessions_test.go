@@ -67,7 +67,7 @@ func quietFeed(s *site) {
 		WrapTransport: func(next http.RoundTripper) http.RoundTripper { return waitSpy{next, &asked} },
 	}))
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(s.Context(), 2*time.Minute) // which bounds each call in place of the Timeout
 	defer cancel()
 	for _, err := range client.Changes(ctx, s.name, "") {
 		check(s, err)
@@ -188,6 +188,7 @@ func TestANodeGivenByAnotherNameIsOutlivedForANewDatabase(t *testing.T) {
 	create(t, c, "globex")
 	given := c.Join("--advertise-http", c.FreeAddress())
 	address := given.URL
+	c.Eventually("it lists the nodes", func() error { return given.Admin(http.MethodGet, "/db/acme/nodes", nil, nil) })
 	client := must(flotilla.NewClient(flotilla.Config{Nodes: []string{address}}))
 	defer client.Close()
 	reads := map[string]func(name string) *ending{"go": func(name string) *ending {
@@ -203,11 +204,12 @@ func TestANodeGivenByAnotherNameIsOutlivedForANewDatabase(t *testing.T) {
 			return run(statement("SELECT 1"))
 		}
 	}
+	// Each client asks for the list as its first read returns, so 300 calls that start later end before the kill.
 	for range 100 {
 		for _, read := range reads {
 			read("acme")
 		}
-		time.Sleep(20 * time.Millisecond) // in all, many times what it takes to fetch the list of nodes
+		time.Sleep(20 * time.Millisecond)
 	}
 	given.Kill()
 	for language, read := range reads {

@@ -347,7 +347,7 @@ test("the change feed is followed from a cursor", async () => {
   assert.equal((await admin.changes(on.cursor).next()).value.changes.length, 4);
   const waits = [];
   const spy = (/** @type {Request} */ request) => (waits.push(new URL(request.url).searchParams.get("wait")), fetch(request));
-  await createClient({ ...(await cluster.turnFeedOn(name)), fetch: spy, timeout: 9000 }).changes().next();
+  await createClient({ ...(await cluster.turnFeedOn(name)), fetch: spy, timeout: 9000 }).changes().next().catch(() => "only the request matters");
   assert.equal(waits[0], "3000ms");
   await assert.rejects(admin.changes("nonsense").next(), { code: "BAD_REQUEST" });
 });

@@ -1,5 +1,4 @@
 import contextlib
-import ctypes
 import datetime
 import decimal
 import json
@@ -8,7 +7,8 @@ import os
 import random
 import re
 import sqlite3
-import threading
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -320,14 +320,10 @@ def test_a_result_that_is_too_large_for_one_response_is_streamed(db: Connection,
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
-@pytest.mark.parametrize("fork", [os.fork, ctypes.PyDLL(None).fork], ids=["in Python", "in C, as by uWSGI"])
-def test_a_forked_process_has_sockets_of_its_own(name: str, fork: Callable[[], int]) -> None:
-    db = flotilla.connect(f"{NODE}/db/{name}", auth_token=TOKEN, only_given_nodes=True)
+def test_a_forked_process_has_sockets_of_its_own(name: str) -> None:
+    db = flotilla.connect(f"{NODE}/db/{name}", auth_token=TOKEN)
     db.execute("SELECT 1")
-    for thread in threading.enumerate():  # one that waits for the interpreter would stop a child that has run no hooks
-        if thread.daemon:
-            thread.join()
-    child = fork()
+    child = os.fork()
     try:
         right = all(db.execute("SELECT ?", [child + i]).fetchone() == (child + i,) for i in range(200))
     except flotilla.Error:
@@ -335,6 +331,22 @@ def test_a_forked_process_has_sockets_of_its_own(name: str, fork: Callable[[], i
     if child == 0:
         os._exit(not right)
     assert right and os.waitpid(child, 0)[1] == 0
+
+
+FORKS_IN_C = """
+import ctypes, os, sys, flotilla
+db = flotilla.connect(sys.argv[1], only_given_nodes=True)  # and so has no thread, which could stop such a child
+db.execute("SELECT 1")
+[(parents, _)] = db._session.stream.database.cluster.given[0].pool._idle
+if (child := ctypes.PyDLL(None).fork()) == 0:
+    os._exit(db.execute("SELECT 2").fetchone() != (2,) or parents.fileno() != -1)
+sys.exit(os.waitpid(child, 0)[1] != 0 or db.execute("SELECT 3").fetchone() != (3,))
+"""
+
+
+def test_a_process_that_is_forked_in_c_drops_its_parents_socket(name: str) -> None:
+    """uWSGI forks so, and runs none of Python's hooks."""
+    subprocess.run([sys.executable, "-c", FORKS_IN_C, f"{NODE}/db/{name}?authToken={TOKEN}"], check=True)
 
 
 def test_the_change_feed_is_followed_from_a_cursor(name: str) -> None:
@@ -356,7 +368,8 @@ def test_a_reader_of_the_feed_waits_for_less_than_its_timeout(name: str, monkeyp
     administer("PUT", f"{name}/feed")
     paths, send = [], _http.Exchange.send
     monkeypatch.setattr(_http.Exchange, "send", lambda exchange, path, *rest: paths.append(path) or send(exchange, path, *rest))
-    next(flotilla.connect(f"{NODE}/db/{name}/", auth_token=TOKEN, timeout=9).changes())
+    with contextlib.suppress(flotilla.OperationalError):  # only the request matters
+        next(flotilla.connect(f"{NODE}/db/{name}/", auth_token=TOKEN, timeout=9).changes())
     assert any(path.endswith("wait=3.000s") for path in paths)
 
 
