@@ -90,8 +90,9 @@ func carryTables(now, restored *sqlite.Conn) error {
 		`VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET hour = ?2, entries = ?3`, 3, func([]sqlite.Value) {})
 }
 
+// withoutResult spares a note, which tells of a program that is still running, and of no write. All of one fits in recordHeader.
 func withoutResult(row []sqlite.Value) {
-	if r, ok := parseRecord(row[3].Bytes); ok {
+	if r, ok := parseRecord(row[3].Bytes); ok && !r.lasts() {
 		row[3].Bytes = erasedRecord(r.check, fixedSize+1)
 	}
 }

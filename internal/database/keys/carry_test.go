@@ -126,3 +126,17 @@ func TestAKeyIsUndoneExactlyWhileItsWorkIsTakenBack(t *testing.T) {
 		t.Errorf("a key that is used again stays undone: %v", err)
 	}
 }
+
+func TestARestoreKeepsTheNotesOnTokens(t *testing.T) {
+	t.Parallel()
+	now, restored := newTable(t), newTable(t)
+	for _, table := range []*Table{now, restored} {
+		must(t, table.Record("earlier", Call{}, nil, nil, 0))
+	}
+	must(t, now.RecordNote("\x00token", 1, time.Now().AddDate(100, 0, 0)))
+	must(t, Carry(now.conn, restored.conn, Carrying{}))
+	restored = ForWriter(restored.options, restored.conn, restored.head, nil)
+	if row, err := restored.FindNote("\x00token", 1); row == 0 || err != nil {
+		t.Errorf("the note is gone: %v", err)
+	}
+}
