@@ -6,22 +6,24 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Open**, and so among the known issues in [the README](../../README.md#known-issues) or [the manual](../../docs/known-issues.md)
 
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
-- [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
+- [A token from the secret opens every cluster that has that secret](admin-token-opens-every-cluster-of-its-secret.md)
+- [A setting that a stock client's batch leaves on ends with the batch, with no error](batch-leaves-its-setting-in-silence.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
 - [On full disks under load, a `DELETE` that would fit can be refused untried](deletion-that-fits-is-refused-untried.md)
+- [Early releases of the serverless client get none of its guards](early-serverless-releases-are-unguarded.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
-- [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
-- [A migration runs although the application has run its SQL by itself](later-file-repeats-what-an-application-ran.md)
+- [A key cannot see all that its work does](key-cannot-see-all-of-its-work.md)
+- [A migration can run although the application has run its SQL by itself](later-file-repeats-what-an-application-ran.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
+- [The native package's `SELECT ... LIMIT a, b` gives the wrong page](native-client-swaps-limit-and-offset.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
 - [Among three, a restart within 10 s of another machine's death waits for an operator](one-dead-machine-of-three-stops-a-restart.md)
 - [A panic in a node's scheduler or router ends it](panic-in-the-router-ends-the-node.md)
 - [Some of SQLite is refused](promise2-parts-of-sqlite-are-refused.md)
-- [A recovery from a bucket that was rolled back exits 0](recovery-from-a-rolled-back-bucket-exits-0.md)
 - [After the loss of all nodes, a recovery lacks the last seconds](recovery-lacks-the-last-seconds.md)
 - [After its transaction() has thrown, a connection refuses plain statements until the next](refused-begin-wedges-a-shared-connection.md)
 - [A removed machine keeps the secret](removed-machine-keeps-the-secret.md)
@@ -30,15 +32,128 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A restored keeper that hears from nobody who knew can vouch for a second restored disk](restored-keeper-that-was-not-told.md)
 - [A mistaken confirmation can undo a revocation](revocation-that-no-copy-has-is-undone.md)
 - [A large, scattered write is refused for a row that already breaks an older `CHECK`](scattered-write-meets-a-row-that-breaks-its-check.md)
-- [The serverless client's `migrate()` cascades from a row that it only deletes or rekeys](serverless-migrate-cascades-from-a-deleted-row.md)
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
-- [A stop leaves calls unanswered that take over 15 s](stop-cuts-calls-after-15-s.md)
-- [An undo half runs if its mark has no word that Flotilla knows](undo-half-without-a-known-word-runs.md)
+- [A healthy cell cannot create or delete some names, if the root's cell fails during a split](split-stops-a-healthy-cell.md)
+- [A table that is named like a part of a full-text index cannot be written](table-named-like-a-shadow-is-read-only.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
-- [On a full disk without a leader, elections can leave a gap in the backup](votes-use-up-a-full-log.md)
 
-**Fixed since 0.1.0**
+**Fixed since 0.2.0**
+
+- [After one slow transaction, two thirds of a database's transactions failed for as long as they kept coming](abandoned-begin-keeps-the-lock.md)
+- [A transaction's rows were put down to the token that sent `COMMIT`](actor-is-whoever-commits.md)
+- [Acts lost their audit lines on a full disk](acts-lose-their-audit-lines-on-a-full-disk.md)
+- [Recoveries and exports took silence for an idle database](archive-passes-for-whole.md)
+- [Backup's work grew with the square of a node's databases](backup-work-grows-with-the-square.md)
+- [After a rollback of the cluster, an earlier bookmark gave a state of the other history](bookmark-names-another-state-after-a-rollback.md)
+- [When a busy database's leader died, most writes in flight stayed unknown](busy-database-leaves-outcomes-unknown.md)
+- [A call waited in the client past its timeout, and a short timeout ended `changes()`](call-outlasts-its-timeout-in-the-client.md)
+- [The clients changed some values on their way](client-changes-a-value-on-its-way.md)
+- [A client took a token, or a write, to another cluster](client-takes-a-call-to-another-cluster.md)
+- [The Go driver's COMMIT goes on without a call that never arrived](commit-after-an-unanswered-call-commits-half.md)
+- [The consumers took silent or stale nodes for no change](consumers-take-silence-for-no-change.md)
+- [A table `NAME_content` beside a full-text index `NAME` could not be written, and the mirror left it out](content-table-is-taken-for-a-shadow.md)
+- [While a cell was down, its tenants' calls and sign-ups held up those of the other cells](dead-cell-holds-up-the-others.md)
+- [A deleted database kept its history for up to twice `--keep`](deleted-database-keeps-history-for-twice-its-keep.md)
+- [While a cell was down, the list of deleted databases named live ones](deleted-list-names-live-databases.md)
+- [Django's `Random()` inside `LPad` or a date function stored wrong values](django-draws-a-random-argument-twice.md)
+- [Django and read-only tokens failed where a file works](django-fails-where-a-file-works.md)
+- [`DROP TABLE` beside a copy that was never renamed left orphans](drop-beside-a-copy-leaves-orphans.md)
+- [After the import of a dump, an index on a view of a view found the wrong row](dump-with-an-index-on-nested-views-finds-wrong-rows.md)
+- [With the feed on, `DELETE FROM` a large table ran into the time limit](emptying-a-table-times-out-with-the-feed.md)
+- [A large feed that had expired could not be read](expired-feed-cannot-be-read.md)
+- [A call that was "not applied" left rows for the next commit](failed-call-leaves-rows-in-its-transaction.md)
+- [`feed on --all` succeeded, and later commits were not recorded](feed-on-all-misses-later-commits.md)
+- [Each way of copying a file made other edits to it](files-leave-by-different-doors.md)
+- [The first fixes of keys and runs had gaps](first-fixes-of-keys-and-runs-had-gaps.md)
+- [A first `migrate` doubled a row that the application had inserted](first-migrate-repeats-an-insert-or-ignore.md)
+- [A busy database refused writes for 10 s when a node returned as the logs turned over](follower-without-a-file-holds-writes.md)
+- [Under uWSGI, Python workers read each other's answers](forked-workers-read-each-others-answers.md)
+- [A full disk or a lack of memory took commits out of the feed](full-disk-takes-commits-from-the-feed.md)
+- [With one disk full, another node's death left databases unreadable](full-follower-cannot-checkpoint-or-skip.md)
+- [A full survivor blocked a rescue that the backup could have made](full-survivor-blocks-a-rescue.md)
+- [A full-text table read the feed, others' keyed results and raw indexes](full-text-table-reads-what-is-hidden.md)
+- [On full disks a database refused every `DELETE`, though two of its nodes could take it](fullest-leader-refuses-deletions.md)
+- [Databases that hung held up the others for minutes](hanging-databases-hold-up-the-others.md)
+- [A snapshot from a history that had ended could pass beside a second restored disk](hearsay-compares-positions-alone.md)
+- [The import of a script with `VACUUM` said only "authorization denied"](import-of-a-script-with-vacuum-is-denied.md)
+- [An imported file made a node connect to any address](imported-key-makes-a-node-call-any-address.md)
+- [A node that was joining took another cluster's token, and dropped the actor](joining-node-lets-calls-in-unjudged.md)
+- [After a restore, a transaction that was taken back passed for done](key-of-an-undone-transaction-passes-for-done.md)
+- [A key passed for work that had not been done, or was dropped](key-passes-for-work-that-it-did-not-name.md)
+- [A key turned a stock client's guards off, and its repeat was a mismatch](key-turns-off-a-stock-clients-guards.md)
+- [`@libsql/client` throws on a large integer after its write has committed](large-integer-throws-after-its-commit.md)
+- [Small writes to many databases with a large schema got a node killed for memory](large-schemas-kill-a-node.md)
+- [A late upload and a restart made a sound archive look damaged](late-upload-and-a-restart-look-like-a-loss.md)
+- [`db log` showed another row's changes, or none without saying why](log-row-shows-another-invoice.md)
+- [The loss of the cell that held `_root` could not be rescued](lost-root-cell-cannot-be-rescued.md)
+- [A report found other rows in the mirror than in the database](mirror-answers-a-report-differently.md)
+- [A report on the mirror saw half of a migration](mirror-shows-half-a-migration.md)
+- [The mirror never gave a column its type again, once its user had held the write lock](mirror-stops-tidying-after-a-slow-index.md)
+- [The mirror took 3.5 GB for a fleet of 108 MB](mirror-takes-gigabytes-after-a-migration.md)
+- [A cascade ran ten minutes after an `OFF` was refused](missed-off-is-forgotten-after-ten-minutes.md)
+- [A mistyped `ROLLBACK` dropped a transaction, and the rest committed](mistyped-rollback-commits-half.md)
+- [After `feed off --all`, the recorded rows could be read again](off-for-all-deletes-nothing.md)
+- [An old copy that started without its root wrote to its original's archive](old-copy-without-its-root-writes-to-the-archive.md)
+- [One tenant's tables stopped the mirror of all](one-tenant-stops-the-mirror.md)
+- [One customer's token could take all of a node's room for large calls, or all its exports](one-token-takes-all-of-a-share.md)
+- [One node's wrong clock took fresh commits out of the feed](one-wrong-clock-empties-the-feed.md)
+- [`retry` and `Transact` reported what was not so](outcome-speaks-for-one-call-only.md)
+- [Our own clients cascaded with foreign keys off, and stored wrong counters](own-clients-escape-the-guards-of-the-node.md)
+- [Django's and SQLAlchemy's `\w` passed over Müller](pattern-passes-over-accents.md)
+- [A leader that was paused uploaded rows after their erasure](paused-leader-uploads-an-erased-databases-rows.md)
+- [With Prisma, `once` paid twice, or skipped a payment](prisma-gives-a-key-to-another-caller.md)
+- [Backup misread profiles of credentials, and waited for ever for their program](profiles-of-credentials-are-misread.md)
+- [A long read outlived a revocation or a suspension, if its database had changed cells](read-outlives-a-revocation-after-a-move.md)
+- [Some readers of a feed could take what all needed](readers-of-a-feed-take-all-of-a-node.md)
+- [After a reboot, restarts kept the backup from saving, and its last listed time was refused](reboot-keeps-the-backup-from-saving.md)
+- [A recovery from a bucket that was rolled back exited 0](recovery-from-a-rolled-back-bucket-exits-0.md)
+- [A recovery had a clone's rows, and exited 0](recovery-has-a-clones-rows.md)
+- [A recovery exited 0 though the bucket had lost a log and its marker](recovery-misses-a-lost-log-and-its-marker.md)
+- [A recovery of an earlier archive brought back a database that had been erased since](recovery-of-an-earlier-archive-revives-an-erased-database.md)
+- [During a recovery, the consumers were told that every database was deleted](recovery-posts-deleted-for-every-database.md)
+- [A recovery revived a withdrawn migration, which deleted rows](recovery-revives-a-withdrawn-migration.md)
+- [A join that was refused split its cell all the same](refused-join-splits-the-cell.md)
+- [A revocation succeeded while nodes behind a cut went on taking the token](regrouping-lets-a-revoked-token-write.md)
+- [Beside a bucket that throttled, a regrouping never ended](regrouping-never-ends-beside-a-throttle.md)
+- [In Python, rows between `SAVEPOINT` and `RELEASE` were dropped](released-savepoint-is-lost-in-python.md)
+- [A repair changed stored columns, and the feed did not say so](repair-changes-rows-outside-the-feed.md)
+- [The late repeat of an erasure destroyed a later customer's deleted database](repeated-erasure-destroys-a-later-database.md)
+- [The repeat of a restore that had undeleted took back acknowledged writes](repeated-restore-of-a-deleted-database-takes-back-writes.md)
+- [A repeated sign-up handed out a database that lacked its tables](repeated-sign-up-hides-a-failed-migration.md)
+- [Replacing an archive cut the history from 90 days to 30](replacing-an-archive-forgets-its-keep.md)
+- [After a cell was rescued, a migration ran again on imported databases](rescue-of-a-cell-repeats-a-migration.md)
+- [A restore forgot that a token had missed a `foreign_keys = OFF`](restore-forgets-a-missed-off.md)
+- [A revert changed rows 11 s after its token was revoked](revert-outlives-its-token.md)
+- [A refused revert's advice did not work, or did harm](revert-that-first-never-helps.md)
+- [After a change of the secret, a recovery undid a revocation](revocation-after-a-new-secret-is-undone.md)
+- [Beside a bucket whose uploads took seconds, a revocation never succeeded](revocation-never-succeeds-beside-slow-uploads.md)
+- [Deno, Bun and browsers could still apply a write twice](runtime-repeats-a-write-that-has-no-key.md)
+- [A salvage and its import lifted suspensions and withdrawals](salvage-lifts-suspensions-and-withdrawals.md)
+- [In Python, `executescript` committed half of the work of `transact`](script-commits-the-transaction-of-transact.md)
+- [`--once` never ended while one database was busy](send-once-never-ends.md)
+- [The serverless client's `migrate()` cascades from a row that it only deletes or rekeys](serverless-migrate-cascades-from-a-deleted-row.md)
+- [A service token listed others' deleted databases, and could have a node killed](service-token-reaches-what-was-written-for-admins.md)
+- [With the feed on, a database grew past its size limit without bound](size-limit-does-not-hold-with-the-feed.md)
+- [An `UPDATE` in a database of 4 MiB was a `reset`](small-commit-of-wide-rows-is-a-reset.md)
+- [The recipe for starting afresh named the wrong last file](starting-afresh-follows-the-wrong-flyway-file.md)
+- [The APIs without streams answered 400 for calls that had committed](stateless-list-commits-half-and-is-refused.md)
+- [Stock clients lost a setting, or changed what they were given, without an error](stock-clients-lose-a-setting-or-change-a-value.md)
+- [A stop leaves calls unanswered that take over 15 s](stop-cuts-calls-after-15-s.md)
+- [A node that woke from a suspension obeyed a revoked admin token](suspended-node-obeys-a-revoked-admin-token.md)
+- [A node that woke from a suspension ran a withdrawn migration](suspended-node-runs-a-withdrawn-migration.md)
+- [An erased database came back, if an undelete was downloading it](undelete-under-way-outlasts-an-erasure.md)
+- [An undo half ran under an unknown mark, or beside one of Prisma's comments](undo-half-without-a-known-word-runs.md)
+- [A restore took back writes that its undo could not bring back](undo-of-a-restore-fails-after-unseen-rot.md)
+- [A user's unique index on the mirror deleted other databases' rows](unique-index-deletes-mirrored-rows.md)
+- [On a full disk without a leader, elections could leave a gap in the backup](votes-use-up-a-full-log.md)
+- [After a burst of transactions, or an outage, none committed any more](waiting-begins-take-all-connections.md)
+- [The webhook never heard of a database that was deleted before its first delivery](webhook-never-hears-of-a-deleted-database.md)
+- [A reader skipped the commits of a namesake that had been undeleted](webhook-skips-a-namesakes-kept-commits.md)
+- [A write was applied twice if another in its turn undid its change](write-that-another-cancels-out-is-applied-twice.md)
+- [A write that committed after `OUTCOME_UNKNOWN` was left out of usage, unmarked](write-that-commits-late-is-not-billed.md)
+
+**Fixed in 0.2.0**
 
 - [Before `cluster upgrade`, a Go call that ran out of time could have the code `BAD_REQUEST`](go-call-out-of-time-is-called-bad.md)
 - [After a reboot of all machines, the backup could get a gap](gap-after-a-reboot-of-all-machines.md)

@@ -4,6 +4,8 @@ One file for each: the problem, every option with its numbers, and what failed.
 
 **Replication and storage**
 
+- [archive-record.md](archive-record.md): the archive says how far it is whole.
+- [three-rules-for-two-restores.md](three-rules-for-two-restores.md): three rules against two restored disks, and why none was taken.
 - [one-live-writer.md](one-live-writer.md): a beat keeps a clone out of its original's archive.
 - [shared-log.md](shared-log.md): one log for all groups, and telling a torn tail from damage.
 - [steady-replicas.md](steady-replicas.md): appending and committing without a `RawNode`.
@@ -47,6 +49,8 @@ One file for each: the problem, every option with its numbers, and what failed.
 
 **SQL**
 
+- [migrations-by-effect.md](migrations-by-effect.md): judging undo halves and second runs by what the statements do.
+- [feed-at-its-limits.md](feed-at-its-limits.md): the feed and its consumers beside silence, full disks and large tenants.
 - [migration-rules.md](migration-rules.md): what a migration does to foreign keys.
 - [sqlite-binding.md](sqlite-binding.md): getting SQLite into the binary, and the traps in its sandbox.
 - [sqlite-version.md](sqlite-version.md): which release has the fewest faults, and repairing what another wrote.
@@ -77,6 +81,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 
 **Clients**
 
+- [key-stands-for-all-of-its-work.md](key-stands-for-all-of-its-work.md): what a key covers, and what our clients refuse.
 - [front-door.md](front-door.md): why the commonest request bypasses `net/http`.
 - [decoding-calls.md](decoding-calls.md): recognising a call's shape instead of parsing it.
 - [cold-routes.md](cold-routes.md): finding a first call's leader in one round trip, and never an earlier group's.

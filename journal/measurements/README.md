@@ -2,6 +2,9 @@
 
 Runs and checks, each with its commit and method. [docs/performance.md](../../docs/performance.md) has the figures that hold now.
 
+- [testers-of-0.3.md](testers-of-0.3.md): what the testers of 0.3 saw hold, and their leads.
+- [changed-tests-of-0.3.md](changed-tests-of-0.3.md): whether the tests that 0.3 has changed are as strict as before.
+- [server-leads.md](server-leads.md): leads in the server that nobody has followed.
 - [where-the-time-goes.md](where-the-time-goes.md): month end at full size beside its limit, by phase, node and kind of work.
 - [long-runs-of-0.2.md](long-runs-of-0.2.md): ten minutes at 30,000 a second and twenty at 15,000, with backup, beside the time that the host took.
 - [comparisons-of-0.2.md](comparisons-of-0.2.md): 0.2 against PostgreSQL and against 0.1, in alternating runs.
