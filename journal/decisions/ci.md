@@ -195,6 +195,13 @@ The risks that were known by reading:
 | The half-open routes of `native-connections.test.js` must reset a connection within 100 ms | It remains |
 | A node that hears nothing of its peers for 3 s exits 75, where the harness wants 0 | It remains, since that is what the manual promises. It did not show in these runs |
 
+Whole runs beside other work, at a load of 100 to 150, then failed three tests.
+
+| Failure | Cause |
+|---|---|
+| `logging.TestLinesThatNothingReadOutliveTheProcess`, `upgrade.TestTheClusterVersionRisesOnlyWhenAllCanFollow` | The product's new spare room for audit lines was a named file, made in the background, also by a build that then refused the directory. It has no name now |
+| `upgrade.TestVersion4UpgradesNodeByNodeAndBack` | The test was wrong. It asked the released 0.2 for no [false alarm](../bugs/handover-is-called-behind.md), which that build is known to give. It repeats `backup verify` for that verdict alone, and [another model accepted that](../measurements/changed-tests-of-0.3.md) |
+
 ## The record in CI
 
 `make test` now [records what clients send and get](../../test/independent/record/README.md) for 25 s of faults, twice: with 150 clients that never pause on three nodes of one CPU, and with nodes built for the race detector.

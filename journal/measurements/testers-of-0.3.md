@@ -18,6 +18,7 @@ The finds have their pages in [bugs/](../bugs/README.md). This page keeps the re
 | Our clients, keys and tokens | 22 | 59,000 calls through 178 kills and pauses and a lossy relay, also with old clients, old nodes and an upgrade |
 | Backup and migrations | 21 | 930 recoveries from versitygw with objects deleted or changed gave one wrong exit 0: a deletion's end, marker and mark lost together |
 | The feed and full disks | 7, all in the mirror | 21,768 random statements against the mirror; 37,592 rows through the feed under faults; 74,368 writes on full disks |
+| The engine, and the guards of libSQL's clients | 8, all in the guards | 403,419 operations in eight records with restored, emptied and full disks. Each had one seed and under 100 s of faults, which is thin. Writes that cancel out left 0 of 2,515 balances wrong, where 0.2 left 13 of 2,533 |
 
 Many of these finds were new with the fixes. One fix corrupted the mirror's file, and another took a recovery's check of its time away. So a fix that no second model has tried to break should not be trusted.
 
@@ -28,7 +29,7 @@ Ten show, as they did at 0.2: seven known issues, two refusals that may stay, an
 
 ## Leads
 
-These were seen once or only read, and have no case.
+These were seen once or only read, and have no case. [The server](server-leads.md), [the archive](../decisions/archive-record.md) and [the feed](../decisions/feed-at-its-limits.md) have more.
 
 **Clocks**
 
@@ -61,6 +62,9 @@ These were seen once or only read, and have no case.
 - An outer `withKey` says "not applied" after an inner one has committed.
 - With two databases under one key, work that changes nothing spends it only in the last.
 - Four `BEGIN`s that a proxy swallows hold up a process's transactions on that database until their timeout.
+- With a stock client, a statement that also calls `changes()` can store a `last_insert_rowid()` of 0 behind an upsert that updates, or an ignored insert. The guard spares such statements, so as not to refuse sound ones.
+- The native package's `LIMIT -1, 2` is still swapped in a write. The stock Go driver ends a `--` comment at a lone carriage return, and a `DELETE` so lost its `WHERE`.
+- An `ON` that SQLite ignores within a transaction still clears the note of a missed `OFF`.
 - The stock Go driver stores a nil `[]byte` as an empty blob, where a file has NULL.
 - On a socket with 512 requests in flight, or a pong that takes over 1 s, a script without `COMMIT` might succeed.
 - Reloading the console forgets `PRAGMA foreign_keys = OFF` in silence.
@@ -68,6 +72,8 @@ These were seen once or only read, and have no case.
 **Disks and operations**
 
 - After a refused staged write, two nodes once kept 130 MB for over 30 s.
+- Beside a dead node, `node remove` of another that had no replicas did not end in three minutes.
+- A drained node refuses to found a group, so a rescue whose best copy is set aside there may fail.
 - When a node joins three that are nearly full, `node remove` was accepted and then stalled.
 - A renewed certificate without its intermediate is taken, and new connections fail until the file is whole.
 - At version 3, with nodes of 0.2 and 0.3, `cluster upgrade` raises the version to 4, where its help says that it changes nothing.
