@@ -29,3 +29,20 @@ Three runs of each, and then four more because one of the three was bad:
 Every audit passed. By the medians, a write takes 273 µs against 272, and p99 is 64 ms against 53.
 The run that missed the target acknowledged half of the warm-up's writes, and then refused 5,899, or 1.3%. Its CPUs waited 6.7 s for their host, where 1 s is usual. But another run held the target with 25 s of that, so the cause is not known.
 The whole run takes 6 s longer, which was not traced. Reference nodes, the full size and faults were not measured.
+
+## The first fixes of 0.3
+
+94e788b1 and 8aca6485 ran alternately at full size, on a quiet machine of 32 cores. Backup and the feed were off, and every audit passed.
+
+    flotilla bench month-end --reference --secure --warm-up 10s --phases steady@15000/20s,kill@15000/10s
+
+| | 94e788b1 | 8aca6485 |
+|---|---|---|
+| p50, ms | 16.9, 8.8, 9.6 | 9.7, 9.2, 13.1 |
+| p99, ms | 51.7, 18.0, 19.5 | 18.9, 19.2, 34.8 |
+| CPU for a write, µs | 290, 284, 287 | 288, 285, 293 |
+| Busy databases wrote again after the kill, ms. The bar is 300 | 186, 172, 243 | 182, 255, **348** |
+| p99 of the worst 10 s around it | 58, 74, 104 | 61, 62, 131 |
+| The machine's CPUs waited for their host, s | 16.5, 1.6, 2.1 | 6.1, 1.9, 3.7 |
+
+The steady phase is the same. Three runs cannot say whether the kill has become slower.
