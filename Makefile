@@ -97,7 +97,7 @@ in-process unit race sim:
 # Never cached: these depend on a binary and on packages that `go test` cannot see.
 # Those that keep CPUs busy have a queue of their own, so that no two share a set of CPUs. The others mostly wait.
 BUSY    = test/elastic:3 test/upgrade:2 test/faults:TestForgetfulNodeDoesNotVote test/faults:TestRestoredImage test/faults:8 \
-	test/independent/record test/cli:3 test/drivers test/console test/bench
+	test/independent/record test/healing test/cli:3 test/drivers test/console test/bench
 WAITING = test/clients test/independent:TestPromises test/independent:6 test/security:2 test/backup:8 test/large test/status \
 	$(filter-out $(subst :, ,$(BUSY)),$(filter test/%,$(TESTED)))
 

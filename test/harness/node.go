@@ -24,6 +24,8 @@ type Node struct {
 	WorkDir string
 	// Stderr, if set, takes its log from the next start on, and Log then lacks that.
 	Stderr *os.File
+	// Launch, if set, starts its process, as on a machine of its own.
+	Launch func(*exec.Cmd) error
 
 	Client
 	Name string
@@ -107,7 +109,11 @@ func (n *Node) Start() {
 		closeProxy, err = c.network.serve(n)
 		c.must(err)
 	}
-	c.must(p.cmd.Start())
+	if n.Launch != nil {
+		c.must(n.Launch(p.cmd))
+	} else {
+		c.must(p.cmd.Start())
+	}
 	n.paused.Store(false)
 	n.process.Store(p)
 	go func() {

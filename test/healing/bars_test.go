@@ -1,0 +1,127 @@
+package healing
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	// quick bounds a refusal, the p99 beside a flood, and that of a load which is otherwise far quicker.
+	quick = 150 * time.Millisecond
+	// The usual load is watched for so long before a trouble, and after it. step is the grain of what is reported.
+	before, after, step = 10 * time.Second, 30 * time.Second, 5 * time.Second
+)
+
+// A verdict holds what was seen of one trouble against the bars.
+type verdict struct {
+	*testing.T
+	usual        []*stream
+	began, ended time.Time       // the trouble
+	refusals     []time.Duration // meanwhile, in order
+}
+
+// observe causes a trouble, and logs how the calls fared.
+func observe(t *testing.T, tr *trial, usual []*stream, cause func()) *verdict {
+	v := &verdict{T: t, usual: usual}
+	stopScraping := scrape(t, tr)
+	time.Sleep(before)
+	tr.takeRefusals()
+	attempts := tr.attempts.Load()
+	v.began = time.Now()
+	cause()
+	v.ended, v.refusals, attempts = time.Now(), tr.takeRefusals(), tr.attempts.Load()-attempts
+	slices.Sort(v.refusals)
+	time.Sleep(after + time.Second)
+	stopScraping()
+	t.Logf("meanwhile: %.0f attempts a second, and %d refusals for overload (p50 %v, p99 %v)", float64(attempts)/v.ended.Sub(v.began).Seconds(),
+		len(v.refusals), percentile(v.refusals, 50), percentile(v.refusals, 99))
+	for _, s := range tr.streams {
+		calls := s.record()
+		for from := v.began.Add(-before); from.Before(v.ended.Add(after - step/2)); from = from.Add(step) {
+			if w := windowOf(calls, from, from.Add(step)); w.begun > 0 {
+				t.Logf("%s from %3.0f s: %v", s.name, from.Sub(v.began).Seconds(), w)
+			}
+		}
+	}
+	return v
+}
+
+// scrape requires that each node which is ready answers /metrics within a second.
+func scrape(t *testing.T, tr *trial) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var scrapers sync.WaitGroup
+	slowest := make([]time.Duration, len(tr.Nodes))
+	for i, n := range tr.Nodes {
+		scrapers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Second) {
+				began := time.Now()
+				if err := n.Admin(http.MethodGet, "/metrics", nil, nil); err == nil || n.Running() {
+					slowest[i] = max(slowest[i], time.Since(began))
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		scrapers.Wait()
+		bar(t, slices.Max(slowest) < time.Second, "/metrics answers within %v", slices.Max(slowest).Round(time.Millisecond))
+	}
+}
+
+func bar(t *testing.T, isMet bool, format string, args ...any) {
+	t.Helper()
+	if isMet {
+		t.Logf("met: "+format, args...)
+	} else {
+		t.Errorf("MISSED: "+format, args...)
+	}
+}
+
+func (v *verdict) ofBurst() {
+	for _, s := range v.usual {
+		w := windowOf(s.record(), v.began, v.ended)
+		share := float64(w.served) / w.seconds / s.holds
+		bar(v.T, share >= 0.8, "%s: %.0f%% of what holds is served, of %.0f%% offered", s.name, 100*share, 100*float64(w.begun)/w.seconds/s.holds)
+	}
+	bar(v.T, percentile(v.refusals, 99) < quick, "99%% of the refusals take %v", percentile(v.refusals, 99))
+	v.isNormalAfter(10 * time.Second)
+}
+
+func (v *verdict) ofOutage() {
+	const limit = 20 * time.Second
+	v.isNormalAfter(limit)
+	for _, s := range v.usual {
+		var cleared time.Duration
+		for _, r := range s.record() {
+			if r.began.Before(v.ended) && r.ended.IsZero() {
+				cleared = max(cleared, time.Since(v.ended))
+			} else if r.began.Before(v.ended) {
+				cleared = max(cleared, r.ended.Sub(v.ended))
+			}
+		}
+		bar(v.T, cleared < limit, "%s: the backlog lasts %v", s.name, cleared.Round(100*time.Millisecond))
+	}
+}
+
+func (v *verdict) ofFlood() {
+	w := windowOf(v.usual[0].record(), v.began, v.ended)
+	bar(v.T, w.isWithin(quick), "the others: %v", w)
+}
+
+// isNormalAfter requires that from then on 99% of the new calls succeed, within twice their earlier p99 if that is not quick.
+func (v *verdict) isNormalAfter(limit time.Duration) {
+	for _, s := range v.usual {
+		calls, end := s.record(), v.ended.Add(after)
+		normal := max(quick, 2*percentile(windowOf(calls, v.began.Add(-before), v.began).times, 99))
+		var since time.Duration
+		for since < limit && !windowOf(calls, v.ended.Add(since), end).isWithin(normal) {
+			since += time.Second
+		}
+		w := windowOf(calls, v.ended.Add(since), end)
+		bar(v.T, w.isWithin(normal), "%s: normal is %v, and from %v after the trouble: %v", s.name, normal, since, w)
+	}
+}

@@ -1,0 +1,115 @@
+package healing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+var mixes = []struct {
+	name  string
+	loads []*load
+}{
+	{"mix", []*load{batches, transactions, reports, largeRows, largeSchemas}},
+	{"batches", []*load{batches}},
+	{"transactions", []*load{transactions}},
+	{"reports", []*load{reports}},
+	{"rows", []*load{largeRows}},
+	{"schemas", []*load{largeSchemas}},
+}
+
+// A trouble comes on top of the usual load, and returns when its cause has ended.
+type trouble struct {
+	name    string
+	seconds size // it is left out of a form that has none
+	cause   func(t *testing.T, tr *trial, streams []*stream, length time.Duration)
+	judge   func(*verdict)
+}
+
+var troubles = []trouble{
+	{"burst", size{6, 30}, burst, (*verdict).ofBurst},
+	{"outage", size{5, 40}, outage, (*verdict).ofOutage},
+	{"flood", size{0, 20}, flood, (*verdict).ofFlood},
+}
+
+// usualShare is that of what holds. The small form shares its CPUs, so that much less may hold later than at first.
+func usualShare() float64 { return float64(size{15, 50}.get()) / 100 }
+
+func burst(t *testing.T, _ *trial, streams []*stream, length time.Duration) {
+	for _, s := range streams {
+		defer s.offer(t.Context(), (5-usualShare())*s.holds, len(s.dbs))()
+	}
+	time.Sleep(length)
+}
+
+func outage(_ *testing.T, tr *trial, _ []*stream, length time.Duration) {
+	harness.Kill(tr.Nodes...)
+	time.Sleep(length)
+	for _, n := range tr.Nodes {
+		n.Start()
+	}
+}
+
+// flood offers one database five times what its leader holds.
+func flood(t *testing.T, _ *trial, streams []*stream, length time.Duration) {
+	for _, s := range streams {
+		defer s.offer(t.Context(), 5*s.holds/nodeCount, 1)()
+	}
+	time.Sleep(length)
+}
+
+func TestTheClusterHeals(t *testing.T) {
+	for _, mix := range mixes {
+		t.Run(mix.name, func(t *testing.T) {
+			if !*full {
+				t.Parallel()
+			}
+			tr := newTrial(t)
+			var streams []*stream
+			for _, l := range mix.loads {
+				s := tr.add(l)
+				if s.holds = *holds; s.holds == 0 {
+					s.measure(t.Context(), time.Duration(size{0, 2}.get())*time.Second) // which opens connections and databases
+					s.holds = s.measure(t.Context(), time.Duration(size{500, 8000}.get())*time.Millisecond)
+				}
+				t.Logf("%.1f %s a second hold", s.holds, s.name)
+				s.holds /= float64(len(mix.loads))
+				streams = append(streams, s)
+			}
+			for _, tb := range troubles {
+				if tb.seconds.get() > 0 {
+					tb.run(t, tr, streams)
+				}
+			}
+			tr.audit()
+		})
+	}
+}
+
+func (tb trouble) run(t *testing.T, tr *trial, streams []*stream) {
+	t.Run(tb.name, func(t *testing.T) {
+		usual := streams
+		if tb.name == "flood" {
+			usual = []*stream{tr.add(postings)}
+			usual[0].holds = 600
+		}
+		for _, s := range usual {
+			defer s.offer(t.Context(), usualShare()*s.holds, len(s.dbs))()
+		}
+		length := time.Duration(tb.seconds.get()) * time.Second
+		if *full {
+			tb.judge(observe(t, tr, usual, func() { tb.cause(t, tr, streams, length) }))
+		} else {
+			tb.cause(t, tr, streams, length)
+		}
+		ended := time.Now()
+		for _, s := range usual {
+			for err := s.hasHealed(ended); err != nil; err = s.hasHealed(ended) {
+				if time.Sleep(200 * time.Millisecond); time.Since(ended) > harness.Patience || tr.Crashed() {
+					t.Fatalf("the cluster has not healed: %v", err)
+				}
+			}
+		}
+	})
+}
