@@ -43,6 +43,7 @@ func (g *group) committed() Committed {
 		c.Position = g.file.Position()
 		c.Term, c.Time = g.lead.term, g.n.loop.Wall().UnixMicro()
 		if g.log.Commit() > g.log.Applied() {
+			g.file.NoteCommitted(g.log.Commit()) // an acknowledgement may have come since the last round
 			c.Overtaken = g.file.Overtaken()
 		}
 	}

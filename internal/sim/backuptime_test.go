@@ -105,3 +105,27 @@ func TestALeaderWithASlowDiskCountsNoWriteAsSavedThatItsFileLacks(t *testing.T) 
 		}
 	})
 }
+
+// A consumer may look between an acknowledgement and the round that answers the write. A busy leader is mostly there.
+func TestACommitThatIsNotAnsweredYetIsDatedNow(t *testing.T) {
+	looks := 0
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		leader, began := s.leader(), time.Now()
+		answer := s.begin(leader, s.db, call{write: true})
+		s.until("an answer", func() bool {
+			if len(leader.process.inbox) > 0 {
+				leader.process.inbox = append(leader.process.inbox, func() {
+					if c, _ := leader.process.engine.Committed(s.db.id); c.Overtaken != 0 {
+						looks++
+						s.check(c.Overtaken >= began.UnixMicro(), "a write counts as unsaved from before it began")
+					}
+				})
+			}
+			return *answer != errUnanswered
+		})
+	})
+	if looks == 0 {
+		t.Error("no look has come between a commit and its round")
+	}
+}

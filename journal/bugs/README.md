@@ -804,3 +804,4 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A write was proposed on the room of a follower that could not catch up](write-proposed-on-useless-room.md)
 - [On XFS, a copy on its way in took space that was promised to others](xfs-takes-promised-space.md)
 - [A node passed for drained while a replica was on its way to it](drained-node-receives-a-replica.md)
+- [Beside a heavy load the backup called itself behind](busy-backup-seems-behind.md)
