@@ -44,6 +44,8 @@ type attempt struct {
 	began  time.Time
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// asksFirst says that its body waits for the node's consent.
+	asksFirst bool
 	// connecting says that it waits for a connection.
 	connecting  atomic.Bool
 	toldOfStall bool // guarded by nodes.mu
@@ -54,9 +56,10 @@ type attempt struct {
 	id      string // under which its node has logged it, if it has
 
 	err         *Error
-	unsent      bool // it had no connection
-	stranger    bool // what answered is no node, nor a proxy in front of one
-	interrupted bool // its call or its caller has ended it
+	wait        time.Duration // that a node asks for, if it is overloaded
+	unsent      bool          // it had no connection
+	stranger    bool          // what answered is no node, nor a proxy in front of one
+	interrupted bool          // its call or its caller has ended it
 }
 
 var (
@@ -107,6 +110,9 @@ func (c *call) exchange(ctx context.Context, a *attempt, cluster string) error {
 	if !a.node.given {
 		request.Header[clusterHeader] = []string{cluster}
 	}
+	if a.asksFirst {
+		request.Header["Expect"] = []string{"100-continue"}
+	}
 	request.GetBody = nil // with which Go would repeat a request that has a key, and hide the doubt
 	response, err := c.client.nodes.http.RoundTrip(request)
 	if err != nil {
@@ -120,6 +126,7 @@ func (c *call) exchange(ctx context.Context, a *attempt, cluster string) error {
 		return response.Body.Close()
 	}
 	a.leader, a.cluster, a.id = response.Header.Get("Flotilla-Leader"), response.Header.Get(clusterHeader), response.Header.Get("X-Request-Id")
+	a.wait = askedWait(response.Header)
 	if response.StatusCode != http.StatusOK || !strings.HasPrefix(response.Header.Get("Content-Type"), "application/json") {
 		defer response.Body.Close()
 		a.takeRefusal(response)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -40,17 +39,10 @@ const (
 	// blindPatience is that of a read which cannot go to the leader, so that no probe sees the node that has it.
 	blindPatience = 5 * time.Second
 
-	firstPause, maxPause = 4 * time.Millisecond, 400 * time.Millisecond
 	// brokenTries is how often an address may take a request and give no answer, in a cluster that
 	// has never answered, before it counts as a bad one. That takes about a second.
 	brokenTries = 10
 )
-
-// pause returns how long to wait after so many failures.
-func pause(failures int) time.Duration {
-	p := min(firstPause<<min(failures-1, 16), maxPause)
-	return p/2 + rand.N(p/2)
-}
 
 // A call sends the same bytes, at any node, until their answer is definite.
 type call struct {
@@ -66,6 +58,7 @@ type call struct {
 
 	metScout, isScout bool
 	firstFailure      time.Time
+	hold              hold
 
 	last      *attempt // that failed
 	failures  int
@@ -97,6 +90,9 @@ func (d *database) call(ctx context.Context, r request) (*reply, *Error) {
 	} else {
 		late.close()
 	}
+	if r.lane != nil && !reply.isInTransaction() {
+		d.client.pools.release(r.lane)
+	}
 	if reply != nil {
 		return reply, nil
 	}
@@ -110,28 +106,28 @@ func (d *database) call(ctx context.Context, r request) (*reply, *Error) {
 }
 
 // run returns neither if the time is up.
-func (c *call) run(ctx context.Context) (*reply, *Error) {
+func (c *call) run(ctx context.Context) (served *reply, _ *Error) {
 	var timeout <-chan time.Time
 	if _, bounded := ctx.Deadline(); !bounded {
 		timeout = time.After(c.client.config.Timeout)
 	}
 	if c.takesLock() {
-		select {
-		case c.lockers.enter() <- struct{}{}:
-			defer c.lockers.leave()
-		case <-timeout:
-			return nil, nil
-		case <-ctx.Done():
+		entered := time.Now()
+		if !c.lockers.enter(ctx, timeout, c.noteHeldUp) {
 			return nil, nil
 		}
+		defer func() { c.lockers.leave(served != nil) }()
+		if c.givesUpAfter(c.lockers.overloadIn(time.Since(entered))) {
+			return nil, errOverBudget("too many transactions wait for the write lock")
+		}
 	}
-	// An attempt starts when next is due, or the scout is back.
-	var next <-chan time.Time
+	// An attempt starts when next is due, the scout is back, or a pause is over and the budget allows.
+	var next, paused <-chan time.Time
 	var scout <-chan struct{}
 	var patience time.Duration
 	start := func() {
 		c.dropUnsent()
-		if next, scout = nil, c.awaitScout(); scout != nil {
+		if next, paused, scout = nil, nil, c.awaitScout(); scout != nil {
 			next = time.After(scoutPatience)
 			return
 		}
@@ -159,23 +155,35 @@ func (c *call) run(ctx context.Context) (*reply, *Error) {
 				return nil, a.err
 			} else if len(c.running) > 0 || scout != nil {
 				continue
-			} else if limit := c.client.config.RetryFor; limit > 0 && time.Since(c.firstFailure) >= limit {
-				return nil, c.last.err
 			}
-			next = time.After(pause(c.failures))
+		case <-paused:
+			if c.mayRepeat() {
+				start()
+				continue
+			}
 		case <-next:
 			start()
+			continue
 		case <-scout:
 			start()
+			continue
 		case <-c.stalled:
 			if scout == nil {
 				start()
 			}
+			continue
 		case <-timeout:
 			return nil, nil
 		case <-ctx.Done():
 			return nil, nil
 		}
+		wait, goesOn := c.nextPause()
+		if limit := c.client.config.RetryFor; limit > 0 && time.Since(c.firstFailure) >= limit {
+			return nil, c.last.err
+		} else if !goesOn {
+			return nil, errOverBudget(c.last.err.Message)
+		}
+		next, paused = nil, time.After(wait)
 	}
 }
 
@@ -186,15 +194,19 @@ func (c *call) patienceAt(n *node) time.Duration {
 	return c.patience * time.Duration(1+len(c.body)>>20) // once more for each MiB
 }
 
+// failedNode is nil after a refusal for overload, since another node would only pass the call on.
 func (c *call) failedNode() *node {
-	if c.last == nil {
+	if c.last == nil || c.last.wait > 0 {
 		return nil
 	}
 	return c.last.node
 }
 
 func (c *call) start(ctx context.Context, n *node) {
-	a := &attempt{call: c, node: n, began: time.Now()}
+	a := &attempt{call: c, node: n, began: time.Now(), asksFirst: c.asksFirst()}
+	if c.lane != nil {
+		ctx = context.WithValue(ctx, laneKey{}, c.lane)
+	}
 	a.ctx, a.cancel = context.WithCancelCause(ctx)
 	c.running[a] = true
 	go func() {
@@ -240,6 +252,7 @@ func (c *call) note(a *attempt) *reply {
 		definite := c.isDefinite(a.reply)
 		if c.noteLeader(c.client.nodes.noteAnswer(a, definite), definite); definite {
 			c.served.Store(true)
+			c.noteServed()
 			c.client.nodes.refreshList(a.node, c.database, c.token)
 			return a.reply
 		}

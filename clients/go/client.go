@@ -62,9 +62,10 @@ type Config struct {
 
 // A Client serves the databases of one cluster. It is safe for concurrent use.
 type Client struct {
-	config    Config
-	transport *http.Transport
-	nodes     *nodes
+	config Config
+	pools  *pools
+	nodes  *nodes
+	budget budget
 
 	mu   sync.Mutex
 	open map[string]*sql.DB
@@ -77,26 +78,28 @@ func NewClient(config Config) (*Client, error) {
 	}
 	dialer := newDialer(config.TLS)
 	transport := &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         dialer.dial,
-		DialTLSContext:      dialer.dialTLS,
-		TLSClientConfig:     dialer.tls, // through a proxy
-		TLSHandshakeTimeout: handshakeTimeout,
-		DisableCompression:  true,
-		MaxIdleConnsPerHost: 1024,
-		IdleConnTimeout:     90 * time.Second,
-		Protocols:           new(http.Protocols),
+		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           dialer.dial,
+		DialTLSContext:        dialer.dialTLS,
+		TLSClientConfig:       dialer.tls, // through a proxy
+		TLSHandshakeTimeout:   handshakeTimeout,
+		ExpectContinueTimeout: time.Second, // for a proxy that does not know it
+		DisableCompression:    true,
+		MaxIdleConnsPerHost:   maxIdle,
+		IdleConnTimeout:       90 * time.Second,
+		Protocols:             new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP1(true) // in HTTP/2, Go repeats some requests unasked
-	var wrapped http.RoundTripper = transport
+	pools := &pools{common: transport, spare: map[string][]*http.Transport{}}
+	var wrapped http.RoundTripper = pools
 	if config.WrapTransport != nil {
-		wrapped = config.WrapTransport(transport)
+		wrapped = config.WrapTransport(pools)
 	}
 	nodes, err := newNodes(config.Nodes, !config.OnlyGivenNodes, wrapped)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{config: config, transport: transport, nodes: nodes, open: map[string]*sql.DB{}}, nil
+	return &Client{config: config, pools: pools, nodes: nodes, open: map[string]*sql.DB{}}, nil
 }
 
 // DB returns the handle of a database, the same one until that is closed. It makes no request.
@@ -123,7 +126,7 @@ func (c *Client) Close() (err error) {
 	for _, db := range open {
 		err = errors.Join(err, db.Close())
 	}
-	c.transport.CloseIdleConnections()
+	c.pools.closeIdle()
 	return err
 }
 
@@ -136,6 +139,7 @@ type database struct {
 	served  atomic.Bool                   // some call has had its answer
 	scout   atomic.Pointer[chan struct{}] // see scout.go
 	lockers line
+	pace    pace
 	home    string // its cluster, as the last answer at a given address named it; guarded by nodes.mu
 }
 

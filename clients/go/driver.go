@@ -47,7 +47,7 @@ func (Driver) OpenConnector(source string) (driver.Connector, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &database{client: client, name: name, closed: client.transport.CloseIdleConnections}, nil
+	return &database{client: client, name: name, closed: client.pools.closeIdle}, nil
 }
 
 // Open is for wrappers of drivers that do not know OpenConnector.

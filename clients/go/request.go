@@ -27,6 +27,7 @@ type request struct {
 	kind
 	baton string // empty for a new stream
 	key   string
+	lane  *lane // of its transaction, if that spans calls
 	steps []step
 	// rollsBack says that it ends a transaction which a failed step has left open.
 	rollsBack bool
@@ -56,6 +57,9 @@ type reply struct {
 	// committed says of a script in several calls that one of them has committed something.
 	committed bool
 }
+
+// isInTransaction reports whether the stream goes on, within one. r may be nil.
+func (r *reply) isInTransaction() bool { return r != nil && r.baton != "" && !r.autocommit }
 
 // close lets go of a reply that nobody will read. r may be nil.
 func (r *reply) close() {

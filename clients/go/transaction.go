@@ -19,6 +19,7 @@ type transaction struct {
 	opener step
 	baton  string // empty while the opener waits to travel with the first statement
 	key    *key   // the caller's, or nil
+	lane   lane
 	// deniedKey is the one that it began under and could not have, so that it may only read.
 	deniedKey      *key
 	wrote, changed bool   // it has tried to; it may have succeeded
@@ -175,7 +176,7 @@ func (c *conn) runInside(ctx context.Context, steps []step) (*reply, *Error) {
 		}
 	}
 	tx.wrote = tx.wrote || !onlyReads(steps)
-	r := request{kind: kindStep, baton: tx.baton, steps: steps, lacks: c.lacks}
+	r := request{kind: kindStep, baton: tx.baton, lane: &tx.lane, steps: steps, lacks: c.lacks}
 	reply, err := c.advance(ctx, r)
 	if err == nil && len(steps) > 0 && c.needsCursor(r, reply) {
 		r.baton, r.asCursor = tx.baton, true
@@ -205,7 +206,7 @@ func (c *conn) advance(ctx context.Context, r request) (reply *reply, err *Error
 	tx, steps := c.tx, r.steps
 	if tx.baton != "" {
 		reply, err = c.call(ctx, r)
-	} else if reply, err = c.open(ctx, request{kind: kindBegin, key: tx.key.name(), steps: append([]step{tx.opener}, steps...)}); err == nil {
+	} else if reply, err = c.open(ctx, request{kind: kindBegin, key: tx.key.name(), lane: &tx.lane, steps: append([]step{tx.opener}, steps...)}); err == nil {
 		mayOnlyRead := len(reply.results) == 0 && reply.err.Code == "SQLITE_READONLY"
 		if mayOnlyRead && tx.opener.sql == beginWrite.sql && tx.key == nil && !c.isSession { // a library asks for the lock in case
 			tx.opener = beginReadOnly
@@ -220,7 +221,7 @@ func (c *conn) advance(ctx context.Context, r request) (reply *reply, err *Error
 	}
 	tx.changed = tx.changed || mayHaveChanged(steps, reply.results)
 	c.noteResults(steps, reply)
-	if reply.baton == "" || reply.autocommit {
+	if !reply.isInTransaction() {
 		return nil, cmp.Or(reply.err, misuse("the transaction has ended unexpectedly"))
 	}
 	tx.baton = reply.baton
@@ -238,7 +239,7 @@ func (c *conn) lose(tx *transaction, err *Error) *Error {
 		}
 		tx.key.giveBack(tx, tx.wrote && strings.HasPrefix(err.Code, "SQLITE_"))
 		if tx.baton != "" && !tx.inDoubt {
-			go c.sendRollback(tx.values, tx.baton)
+			go c.sendRollback(tx.values, tx.baton, &tx.lane)
 		}
 	}
 	return tx.err.clone()
@@ -266,7 +267,7 @@ func (c *conn) commit(ctx context.Context, ender step) (*reply, *Error) {
 		}
 	}
 	r, err := c.sendCommit(ctx, ender)
-	stays := ender.verb == verbRelease && r != nil && r.baton != "" && !r.autocommit && (r.err == nil || r.err.Code == "SQLITE_ERROR")
+	stays := ender.verb == verbRelease && r.isInTransaction() && (r.err == nil || r.err.Code == "SQLITE_ERROR")
 	switch {
 	case stays:
 		tx.baton = r.baton
@@ -285,7 +286,7 @@ func (c *conn) commit(ctx context.Context, ender step) (*reply, *Error) {
 // sendCommit has a reply if a node has given a definite one.
 func (c *conn) sendCommit(ctx context.Context, ender step) (r *reply, err *Error) {
 	tx := c.tx
-	asking := request{kind: kindCommit, baton: tx.baton, steps: []step{ender}, inDoubt: tx.inDoubt}
+	asking := request{kind: kindCommit, baton: tx.baton, lane: &tx.lane, steps: []step{ender}, inDoubt: tx.inDoubt}
 	ask := func() (committed bool, err *Error) {
 		r, err = c.call(ctx, asking)
 		if err == nil && r.err != nil && r.err.Code != codeCommitted {
@@ -322,7 +323,7 @@ func (c *conn) rollback(ctx context.Context) *Error {
 	case tx.err == nil && tx.baton != "":
 		tx.key.giveBack(tx, true)
 		answer := make(chan *reply, 1)
-		go func() { answer <- c.sendRollback(tx.values, tx.baton) }()
+		go func() { answer <- c.sendRollback(tx.values, tx.baton, &tx.lane) }()
 		select {
 		case r := <-answer:
 			if r != nil && r.err == nil && r.autocommit {
@@ -335,9 +336,9 @@ func (c *conn) rollback(ctx context.Context) *Error {
 }
 
 // sendRollback returns nil if it gets no reply. Any goroutine may call it.
-func (d *database) sendRollback(ctx context.Context, baton string) *reply {
+func (d *database) sendRollback(ctx context.Context, baton string, l *lane) *reply {
 	ctx, cancel := context.WithTimeout(ctx, rollbackTimeout)
 	defer cancel()
-	r, _ := d.call(ctx, request{kind: kindRollback, baton: baton, steps: []step{{sql: "ROLLBACK"}}})
+	r, _ := d.call(ctx, request{kind: kindRollback, baton: baton, lane: l, steps: []step{{sql: "ROLLBACK"}}})
 	return r
 }

@@ -88,6 +88,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [forwarding.md](forwarding.md): telling a slow call from a lost one.
 - [go-client.md](go-client.md): a client that applies every write once, and what it gains over the stock one.
 - [js-and-python-clients.md](js-and-python-clients.md): the same for TypeScript and Python, their times and outside suites, and the stateless APIs.
+- [retry-budget.md](retry-budget.md): when a client waits out an overload, and when it gives up early.
 - [stock-clients.md](stock-clients.md): what is guessed about stock clients, and how our own are spared it.
 - [client-transactions.md](client-transactions.md): keeping statements within their client's transaction.
 - [unreadable-results.md](unreadable-results.md): a result that a client cannot read never hides a commit.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	_ "github.com/mattn/go-sqlite3"
 
@@ -111,7 +112,9 @@ func (g *goInterpreter) do(p place, o op, e *ending) (err error) {
 	case "try":
 		_ = inner(p.ctx)
 	case "together":
-		err = g.runTogether(p, o.Do, e)
+		err = g.runTogether(p, o.Do, time.Duration(o.Milliseconds)*time.Millisecond, e)
+	case "sleep":
+		time.Sleep(time.Duration(o.Milliseconds) * time.Millisecond)
 	case "later":
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -122,13 +125,20 @@ func (g *goInterpreter) do(p place, o op, e *ending) (err error) {
 	return err
 }
 
-func (g *goInterpreter) runTogether(p place, ops []op, e *ending) error {
+func (g *goInterpreter) runTogether(p place, ops []op, gap time.Duration, e *ending) error {
+	open := func() *sql.DB { return g.open("flotilla", g.url) }
+	if gap > 0 {
+		g.db.SetMaxOpenConns(0)
+		defer g.db.SetMaxOpenConns(1)
+		open = func() *sql.DB { return g.db }
+	}
 	var all sync.WaitGroup
 	errs := make([]error, len(ops))
 	for i := range ops {
 		e.Inner = append(e.Inner, new(ending))
-		db, own := g.open("flotilla", g.url), e.Inner[i]
+		db, own := open(), e.Inner[i]
 		all.Go(func() { errs[i] = g.run(place{ctx: p.ctx, db: db}, ops[i], own) })
+		time.Sleep(gap)
 	}
 	all.Wait()
 	return cmp.Or(errs...)

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -26,6 +27,8 @@ type op struct {
 	Do   []op     `json:"do"`
 	// Discovers lets the client of an "open" use other addresses than its URL.
 	Discovers bool `json:"discovers"`
+	// Milliseconds are those of a "sleep", or between the starts of a "together".
+	Milliseconds int64 `json:"milliseconds"`
 }
 
 func statement(sql string) op   { return op{Kind: "statement", Text: sql} }
@@ -47,6 +50,13 @@ func withKey(key string, do ...op) op { return op{Kind: "key", Text: key, Do: do
 func try(do ...op) op      { return op{Kind: "try", Do: do} }
 func together(do ...op) op { return op{Kind: "together", Do: do} }
 func later(do ...op) op    { return op{Kind: "later", Do: do} }
+
+// arriving is together with one client, in which each op starts so long after the last.
+func arriving(gap time.Duration, do ...op) op {
+	return op{Kind: "together", Milliseconds: gap.Milliseconds(), Do: do}
+}
+
+func sleep(d time.Duration) op { return op{Kind: "sleep", Milliseconds: d.Milliseconds()} }
 
 // fail is an error of the application's.
 var fail = op{Kind: "fail"}
@@ -113,6 +123,8 @@ type stage struct {
 	mu sync.Mutex
 	// mishap says whether to drop a call, or else its answer.
 	mishap func(body []byte) (call, answer bool)
+	// intercept, if set, sees each request before its body is read, and reports whether it has answered that.
+	intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
 	// isRestored has a node seem to say that a restore has undone each key's commit.
 	isRestored atomic.Bool
 }
@@ -137,6 +149,9 @@ func (s *stage) setMishap(mishap func(body []byte) (call, answer bool)) {
 }
 
 func (s *stage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if intercept := s.intercept.Load(); intercept != nil && (*intercept)(w, r) {
+		return
+	}
 	body, err := io.ReadAll(r.Body)
 	var dropsCall, dropsAnswer bool
 	s.mu.Lock()

@@ -1,9 +1,10 @@
 // A call sends the same bytes, at any node, until their answer is definite.
+import { askedWait, LARGE_BODY, overBudget, overloadPause, pause } from "./budget.js";
 import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
 import { Cursor } from "./cursor.js";
 import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
 import { fitsHeader, headersFor, type Answer, type Exchange } from "./http.js";
-import { takesLock } from "./line.js";
+import { Line, MAX_BEGINS, takesLock } from "./line.js";
 import { decode, encode, failed, kinds, type Reply, type Request } from "./request.js";
 
 export interface Database {
@@ -21,9 +22,6 @@ const BLIND_PATIENCE = 5000;
 const BROKEN_TRIES = 10;
 const MISDIRECTED = 421;
 
-/** Returns how long to wait after so many failures. */
-export const pause = (failures: number): number => (Math.min(2 ** (failures + 1), 400) * (1 + Math.random())) / 2;
-
 /** Never throws. Its time counts from since. If no answer was definite, the reply has only a failure, which speaks for all attempts. */
 export async function call(database: Database, request: Request, since = performance.now()): Promise<Reply> {
   let token: string;
@@ -35,16 +33,36 @@ export async function call(database: Database, request: Request, since = perform
     const message = `getting the token of ${database.name}: ${describe(cause)}`;
     return failed({ code: "UNAUTHORIZED", message, outcome: "not_applied", retryable: false, key: request.key, cause });
   }
-  const place = takesLock(request) ? database.cluster.lines.enter(database.name) : undefined;
+  return takesLock(request) ? sendInLine(database, request, token, since) : send(database, request, token, since);
+}
+
+const send = (database: Database, request: Request, token: string, since: number): Promise<Reply> =>
+  new Promise((resolve) => new Call(database, request, token, since, resolve).start());
+
+async function sendInLine(database: Database, request: Request, token: string, since: number): Promise<Reply> {
+  const { name, cluster: { lines, budget } } = database;
+  const line = lines.get(name) ?? new Line(MAX_BEGINS, budget);
+  lines.set(name, line);
+  const leave = (reply?: Reply): void => {
+    line.leave(reply);
+    if (line.isEmpty) lines.delete(name);
+  };
+  const turn = line.enter();
+  let givesUp: boolean;
   try {
-    if (place !== undefined) await inTime(place.turn, database, since);
+    givesUp = turn !== undefined && (await inTime(turn, database, since));
   } catch (cause) {
-    place?.leave();
+    void turn?.then(() => leave());
     const message = `waiting for the write lock: ${describe(cause)}`;
     return failed({ code: "NOT_APPLIED", message, outcome: "not_applied", retryable: true, key: request.key });
   }
-  const reply = new Promise<Reply>((resolve) => new Call(database, request, token, since, resolve).start());
-  return place === undefined ? reply : reply.finally(place.leave);
+  let reply: Reply | undefined;
+  try {
+    if (givesUp) return failed({ ...overBudget("too many transactions wait for the write lock"), key: request.key });
+    return (reply = await send(database, request, token, since));
+  } finally {
+    leave(reply);
+  }
 }
 
 /** Rejects once a call's time is up, unless what it waits for has come. */
@@ -69,6 +87,8 @@ interface Attempt {
   echo: string;
   exchange: Exchange;
   began: number;
+  /** What its node asks for, if that is overloaded, or else 0. */
+  wait: number;
 }
 
 /** How an attempt has ended without a definite answer. */
@@ -85,8 +105,12 @@ class Call {
   #patience: number | undefined;
   #lastStart = 0;
 
-  #last: { node: Node; failure: Failure } | undefined;
+  #last: { node: Node; failure: Failure; wait: number } | undefined;
   #failures = 0;
+  /** The pauses after a refusal for overload, since when, and the others. */
+  #overloads = 0;
+  #overloadSince = 0;
+  #pauses = 0;
   #strangers = 0;
   /** Some attempt may have reached a node; some attempt may have been applied. */
   #sent = false;
@@ -104,7 +128,8 @@ class Call {
 
   start(): void {
     const { cluster, name } = this.database;
-    const node = cluster.pick(name, this.token, this.#last?.node);
+    const avoid = this.#last?.wait === 0 ? this.#last.node : undefined; // after overload, another node would only pass the call on
+    const node = cluster.pick(name, this.token, avoid);
     const isBlindRead = this.request.kind === kinds.read && cluster.reached && node !== cluster.leaders.get(name);
     this.#patience ??= isBlindRead ? BLIND_PATIENCE : this.request.kind.patience * (1 + ((this.#body?.length ?? 0) >> 20));
     const { readsFeed, asCursor } = this.request;
@@ -114,10 +139,18 @@ class Call {
     headers["flotilla-echo"] = echo;
     if (this.request.key !== undefined) headers["idempotency-key"] = this.request.key;
     if (!node.given) headers["flotilla-cluster"] = node.cluster!;
-    const attempt = { node, echo, exchange: cluster.send(node.url, path, headers, this.#body), began: performance.now() };
+    const isLarge = (this.#body?.length ?? 0) > LARGE_BODY;
+    const asksFirst = isLarge && !this.#finishes && (this.#overloads > 0 || cluster.budget.isSpent);
+    const exchange = cluster.send(node.url, path, headers, this.#body, this.request.lane, asksFirst);
+    const attempt = { node, echo, exchange, began: performance.now(), wait: 0 };
     this.#lastStart = attempt.began;
     this.#running.add(attempt);
     this.#await(attempt).catch((cause: unknown) => this.#unanswered(attempt, cause));
+  }
+
+  /** It is part of an open transaction, which the budget never holds back. */
+  get #finishes(): boolean {
+    return this.request.kind.once === true || this.request.kind.endsTransaction === true;
   }
 
   async #await(a: Attempt): Promise<void> {
@@ -128,6 +161,7 @@ class Call {
       return this.#setBack(a, { code: NO_ANSWER, message: `${a.node.url.origin} has passed to another cluster`, outcome: "not_applied", retryable: true });
     }
     const requestId = answer.header("x-request-id");
+    a.wait = askedWait(answer.header("flotilla-wait"));
     if (answer.status !== 200 || !answer.header("content-type")?.startsWith("application/json")) {
       return this.#setBack(a, { ...(await refusalOf(a.node, answer)), requestId });
     }
@@ -139,8 +173,11 @@ class Call {
     cluster.noteAnswer(a.node, definite, name, answer.header("flotilla-leader"), answer.header("flotilla-cluster"));
     if (!definite) return this.#setBack(a, failure);
     cluster.refreshList(a.node, name, this.token);
+    cluster.budget.noteServed(name);
+    if (this.#pauses + this.#overloads > 0 && !this.#finishes) cluster.budget.count(0, 1);
     this.#running.delete(a);
     this.#stop();
+    if (reply.baton === undefined || reply.autocommit) this.request.lane?.release();
     this.resolve(reply);
   }
 
@@ -161,7 +198,7 @@ class Call {
     if (!this.#running.delete(a)) return;
     this.#sent ||= !a.exchange.unsent();
     this.#doubt ||= failure.outcome === "unknown";
-    this.#last = { node: a.node, failure };
+    this.#last = { node: a.node, failure, wait: a.wait };
     this.#failures++;
     if (failure.code === NO_ANSWER) a.node.setUp(false);
     if (failure.stranger && a.node.given) this.#strangers++;
@@ -169,8 +206,21 @@ class Call {
       // A new transaction mends that, unlike a bad address.
       this.#fail({ ...failure, retryable: failure.retryable && this.request.kind.once === true });
     } else if (this.#running.size === 0) {
-      this.#pause = setTimeout(() => this.start(), pause(this.#failures));
+      this.#takePause();
     }
+  }
+
+  /** Repeats the call once the budget allows, unless it is to give up. */
+  #takePause(): void {
+    const [{ name, cluster: { budget } }, { wait, failure }] = [this.database, this.#last!];
+    if (this.#pauses + this.#overloads === 0 && !this.#finishes) budget.count(1, 0);
+    if (wait > 0 && this.#overloads++ === 0) this.#overloadSince = performance.now();
+    const length = wait > 0 ? overloadPause(wait, this.#overloads) : pause(++this.#pauses);
+    const mayGiveUp = wait > 0 && !this.#finishes && !(this.#doubt && this.request.kind.commits); // or it goes on, to find out
+    const givesUp = (ahead: number): boolean => mayGiveUp && budget.isTooLong(performance.now() - this.#overloadSince + ahead);
+    if (givesUp(length)) return this.#fail(overBudget(failure.message));
+    const mayRepeat = (): boolean => this.#finishes || (!givesUp(0) && budget.allows(name, wait > 0));
+    this.#pause = setTimeout(() => (mayRepeat() ? this.start() : this.#takePause()), length);
   }
 
   #isHopeless(failure: Setback): boolean {
@@ -202,6 +252,7 @@ class Call {
 
   #fail(failure: Failure): void {
     this.#stop();
+    this.request.lane?.release();
     const unknown = this.#doubt && this.request.kind.commits;
     const outcome = unknown ? "unknown" : "not_applied";
     this.resolve(failed({ ...failure, key: this.request.key, outcome, retryable: failure.retryable && !unknown }));

@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import type { InArgs, InStatement, Client as LibsqlClient, ResultSet, Row, TransactionMode } from "@libsql/client";
 import { transactionModeToBegin } from "@libsql/core/util";
+import { overBudget } from "./budget.js";
 import { call, type Database } from "./call.js";
 import { follow, type Commit } from "./changes.js";
 import { clusterAt } from "./cluster.js";
@@ -9,6 +10,7 @@ import { currentKey, noteUseOfKey } from "./context.js";
 import type { Cursor } from "./cursor.js";
 import { FlotillaError, NO_ANSWER, refusal } from "./errors.js";
 import { awaitsTransaction } from "./key.js";
+import { Line } from "./line.js";
 import { checkCaller, isPrisma } from "./prisma.js";
 import { failed, kinds, needsCursor, stepOf, withoutRows, type Reply, type Request, type Statement, type Step } from "./request.js";
 import { retry } from "./retry.js";
@@ -30,10 +32,7 @@ export class Client implements LibsqlClient {
   readonly #database: Database;
   readonly #decoding: Decoding;
   readonly #settings = new Settings();
-  #freeSlots: number;
-  /** The calls that wait for a slot, by their place in line. */
-  readonly #waiting = new Map<number, () => void>();
-  #firstWaiting = 0;
+  readonly #slots: Line;
 
   constructor(config: Config, ofPrisma: boolean) {
     const address = addressOf(config);
@@ -46,7 +45,7 @@ export class Client implements LibsqlClient {
       timeout: config.timeout ?? DEFAULT_TIMEOUT,
     };
     this.#decoding = { intMode: config.intMode, ofPrisma };
-    this.#freeSlots = (config.concurrency ?? 20) || Infinity;
+    this.#slots = new Line((config.concurrency ?? 20) || Infinity, this.#database.cluster.budget);
   }
 
   execute(statement: InStatement): Promise<ResultSet>;
@@ -198,18 +197,16 @@ export class Client implements LibsqlClient {
   async #call(request: Request): Promise<Reply> {
     const since = performance.now();
     // This needs no timer, since those who have the slots were made earlier, and so run out of time earlier.
-    if (this.#freeSlots > 0) this.#freeSlots--;
-    else await new Promise<void>((resolve) => this.#waiting.set(this.#firstWaiting + this.#waiting.size, resolve));
+    const turn = this.#slots.enter();
+    let reply: Reply | undefined;
     try {
+      if (turn !== undefined && (await turn)) return failed({ ...overBudget("the client's other calls left it no turn"), key: request.key });
       const { timeout } = this.#database;
-      if (performance.now() - since < timeout) return await call(this.#database, request, since);
+      if (turn === undefined || performance.now() - since < timeout) return (reply = await call(this.#database, request, since));
       const message = `gave up after ${timeout} ms, in which the client's other calls left it no turn`;
       return failed({ code: NO_ANSWER, message, outcome: "not_applied", retryable: true, key: request.key });
     } finally {
-      const next = this.#waiting.get(this.#firstWaiting);
-      if (next === undefined) this.#freeSlots++;
-      else this.#waiting.delete(this.#firstWaiting++);
-      next?.();
+      this.#slots.leave(reply);
     }
   }
 }

@@ -2,9 +2,10 @@
 // probe has found that cluster there. So a call never waits for one that a firewall hides, nor goes to a stranger
 // that has the same address on this side of a tunnel. A balancer may have several clusters behind it, so a database goes
 // to such an address only once it is known to be in that cluster.
+import { Budget } from "./budget.js";
 import type { Config } from "./config.js";
 import { fetchSender, headersFor, nodeSender, type Send } from "./http.js";
-import { Lines } from "./line.js";
+import type { Line } from "./line.js";
 
 // A node that has answered nobody for MAX_SILENCE is probed, and left if that takes over PROBE_TIMEOUT.
 // Together they are about the time in which its databases get other leaders.
@@ -51,7 +52,9 @@ export class Cluster {
   readonly given: Node[];
   /** Each database's, as its last answer named it. */
   readonly leaders = new Map<string, Node>();
-  readonly lines = new Lines();
+  /** Of the databases to which a BEGIN is under way. */
+  readonly lines = new Map<string, Line>();
+  readonly budget = new Budget();
   /** A node has answered at some time. Until then, failure means a bad address. */
   reached = false;
   #all: Node[];

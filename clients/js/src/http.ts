@@ -22,20 +22,49 @@ export interface Exchange {
 
 export type Headers = Record<string, string>;
 
-/** A request without a body is a GET. */
-export type Send = (base: URL, path: string, headers: Headers, body?: string) => Exchange;
+/** A request without a body is a GET. asksFirst has the body wait for the node's consent. A `fetch` ignores that, and the lane. */
+export type Send = (base: URL, path: string, headers: Headers, body?: string, lane?: Lane, asksFirst?: boolean) => Exchange;
 
 const DIAL_TIMEOUT = 3000;
+// For a proxy that does not know `Expect`.
+const CONSENT_TIMEOUT = 1000;
+// How many idle connections to a node are kept, of transactions and of other calls.
+const MAX_IDLE = 1024;
+
+/**
+ * Keeps a transaction's connection between its calls. In a common pool any other call would take that, and the holder
+ * of a lock would queue for a new one behind those that wait for the lock.
+ */
+export class Lane {
+  #agent: http.Agent | undefined;
+  #spare: http.Agent[] | undefined;
+
+  /** Takes the spare agents of a node. */
+  agent(spare: http.Agent[], make: () => http.Agent): http.Agent {
+    if (spare !== this.#spare) this.release();
+    this.#spare = spare;
+    return (this.#agent ??= spare.pop() ?? make());
+  }
+
+  /** For one whose transaction is not open. An agent that is dropped closes its connection once that has idled. */
+  release(): void {
+    if (this.#agent !== undefined && this.#spare!.length < MAX_IDLE) this.#spare!.push(this.#agent);
+    this.#agent = undefined;
+  }
+}
 
 export function nodeSender(secure: boolean, ca: string | undefined): Send {
   const { Agent, request } = secure ? https : http;
-  const agent = new Agent({ keepAlive: true, maxFreeSockets: 1024, timeout: 90_000, ca });
-  const places = new WeakMap<URL, http.RequestOptions>();
-  return (base, path, headers, body) => {
+  const newAgent = (): http.Agent => new Agent({ keepAlive: true, maxFreeSockets: MAX_IDLE, timeout: 90_000, ca });
+  const common = newAgent();
+  const places = new WeakMap<URL, http.RequestOptions & { spare: http.Agent[] }>();
+  return (base, path, headers, body, lane, asksFirst) => {
     let place = places.get(base);
-    if (place === undefined) places.set(base, (place = urlToHttpOptions(base)));
+    if (place === undefined) places.set(base, (place = { ...urlToHttpOptions(base), spare: [] }));
     const method = body === undefined ? "GET" : "POST";
     path = base.pathname === "/" ? path : base.pathname + path;
+    const agent = lane?.agent(place.spare, newAgent) ?? common;
+    if (asksFirst) headers = { ...headers, expect: "100-continue", "content-length": String(Buffer.byteLength(body!)) };
     // A node serves calls more cheaply on a connection that has had nothing else, so a GET has its own.
     const r = request({ hostname: place.hostname, port: place.port, method, path, headers, agent: body !== undefined && agent, ca });
     let connected = false;
@@ -55,9 +84,19 @@ export function nodeSender(secure: boolean, ca: string | undefined): Send {
       fail(why);
       r.destroy(); // given the error, a socket whose answer is whole would throw it where nobody can catch it
     };
-    r.end(body);
+    if (asksFirst) endOnConsent(r, body);
+    else r.end(body);
     return { answer, unsent: () => !connected, abort };
   };
+}
+
+function endOnConsent(r: http.ClientRequest, body: string | undefined): void {
+  const end = (): unknown => r.writableEnded || r.destroyed || r.end(body);
+  const timer = setTimeout(end, CONSENT_TIMEOUT).unref();
+  r.once("continue", end).once("response", (response) => {
+    clearTimeout(timer);
+    response.once("end", () => r.writableEnded || r.destroy()); // its connection still owes the body
+  });
 }
 
 function answerOf(response: http.IncomingMessage): Answer {

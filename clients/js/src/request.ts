@@ -4,6 +4,7 @@ import type { InArgs, InStatement } from "@libsql/client";
 import type { Page } from "./changes.js";
 import type { Cursor } from "./cursor.js";
 import { answered, type Failure, type NodeError } from "./errors.js";
+import type { Lane } from "./http.js";
 import { analyse, type Analysis } from "./sql.js";
 import { encodeArgs, type WireResult } from "./values.js";
 
@@ -49,6 +50,8 @@ export interface Request {
   steps: Step[];
   baton?: string | undefined;
   key?: string | undefined;
+  /** That of its transaction, if that spans calls. */
+  lane?: Lane;
   /** It ends its stream, after it has rolled back any transaction that a failed step has left open. */
   closes?: boolean;
   /** The counters that no write on its stream has set, which a node then refuses to read. */

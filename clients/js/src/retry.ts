@@ -1,6 +1,6 @@
 // Running work again, and naming it.
 import { setImmediate as nextTurn, setTimeout as sleep } from "node:timers/promises";
-import { pause } from "./call.js";
+import { pause } from "./budget.js";
 import { DEFAULT_TIMEOUT } from "./config.js";
 import { currentRun, pending, within } from "./context.js";
 import { FlotillaError } from "./errors.js";

@@ -2,6 +2,7 @@ import type { InStatement, ResultSet, Transaction as LibsqlTransaction } from "@
 import { call, type Database } from "./call.js";
 import { context, currentKey, currentRun, noteUseOfKey } from "./context.js";
 import { FlotillaError, refusal, type Failure } from "./errors.js";
+import { Lane } from "./http.js";
 import type { Key } from "./key.js";
 import { kinds, needsCursor, stepOf, withoutRows, type Reply, type Statement, type Step } from "./request.js";
 import { Run } from "./run.js";
@@ -38,6 +39,7 @@ export class Transaction implements LibsqlTransaction {
   /** Its BEGIN, while that waits to travel with the first statement. */
   #opener: Step | undefined;
   #baton: string | undefined;
+  readonly #lane = new Lane();
   /** It has tried to write; it may have succeeded. */
   #wrote = false;
   #changed = false;
@@ -212,8 +214,8 @@ export class Transaction implements LibsqlTransaction {
   async #advance(steps: Step[]): Promise<Reply | (Failure & { ran: WireResult[] })> {
     const [opener, lacks] = [this.#opener, ALL_COUNTERS & ~this.#counters];
     let reply = await call(this.#database, opener === undefined
-      ? { kind: kinds.step, baton: this.#baton, steps, lacks }
-      : { kind: kinds.begin, baton: this.#baton, steps: [opener, ...steps], lacks, key: this.#key?.text });
+      ? { kind: kinds.step, baton: this.#baton, lane: this.#lane, steps, lacks }
+      : { kind: kinds.begin, baton: this.#baton, lane: this.#lane, steps: [opener, ...steps], lacks, key: this.#key?.text });
     if (opener !== undefined && reply.results.shift() !== undefined) this.#opener = undefined;
     const mayOnlyRead = this.#opener?.sql === BEGIN_WRITE.sql && reply.failure?.code === "SQLITE_READONLY";
     if (mayOnlyRead && this.#key === undefined) { // a library asks for the lock in case
@@ -236,7 +238,7 @@ export class Transaction implements LibsqlTransaction {
   }
 
   async #readLarge(steps: Step[], lacks: number): Promise<Reply> {
-    const reply = await call(this.#database, { kind: kinds.step, baton: this.#baton, steps, lacks, asCursor: true });
+    const reply = await call(this.#database, { kind: kinds.step, baton: this.#baton, lane: this.#lane, steps, lacks, asCursor: true });
     if (reply.cursor === undefined) return reply;
     this.#follow(reply);
     const result = await reply.cursor.whole().catch((error: FlotillaError) => {
@@ -262,7 +264,7 @@ export class Transaction implements LibsqlTransaction {
     if (refused) throw this.#lose(await refused);
     this.#closed = true;
     const send = async (): Promise<Reply> => {
-      const reply = await call(this.#database, { kind: kinds.commit, baton: this.#baton, steps: [stepOf("COMMIT")] });
+      const reply = await call(this.#database, { kind: kinds.commit, baton: this.#baton, lane: this.#lane, steps: [stepOf("COMMIT")] });
       return reply.failure?.code === "TRANSACTION_COMMITTED" ? { ...reply, failure: undefined } : reply;
     };
     const { failure } = await (this.#key?.commit(this.#database, this.#run, send) ?? Run.commit(this.#run, this, send));
@@ -295,7 +297,7 @@ export class Transaction implements LibsqlTransaction {
     this.#baton = undefined;
     this.#key?.giveBack(this, true);
     if (baton === undefined) return;
-    await call({ ...this.#database, timeout: ROLLBACK_TIMEOUT }, { kind: kinds.rollback, baton, steps: [stepOf("ROLLBACK")] });
+    await call({ ...this.#database, timeout: ROLLBACK_TIMEOUT }, { kind: kinds.rollback, baton, lane: this.#lane, steps: [stepOf("ROLLBACK")] });
   }
 }
 

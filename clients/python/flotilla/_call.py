@@ -3,12 +3,12 @@
 import http.client
 import json
 import queue
-import random
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from time import monotonic, monotonic_ns, sleep
 
+from ._budget import LARGE_BODY, asked_wait, over_budget, overload_pause, pause
 from ._cluster import MAX_SILENCE, Cluster, Node, in_background
 from ._errors import NO_ANSWER, Failure, Outcome, answered
 from ._http import Exchange, fits_header, headers_for
@@ -23,8 +23,6 @@ _BROKEN_TRIES = 10
 _FIRST_DIAL_TIMEOUT, _DIAL_TIMEOUT = 3.0, 1.0
 _MISDIRECTED = 421
 
-_jitter = random.SystemRandom()  # which leaves the application's seed alone
-
 
 @dataclass(frozen=True)
 class Database:
@@ -32,11 +30,6 @@ class Database:
     cluster: Cluster
     token: Callable[[], str]
     timeout: float
-
-
-def pause(failures: int) -> float:
-    """Returns how long to wait after so many failures."""
-    return min(0.002 * 2 ** min(failures, 16), 0.4) * _jitter.uniform(0.5, 1)
 
 
 def call(database: Database, request: Request) -> Reply:
@@ -48,7 +41,10 @@ def call(database: Database, request: Request) -> Reply:
     except Exception as e:
         outcome = Outcome.UNKNOWN if request.in_doubt else Outcome.NOT_APPLIED
         return Reply(failure=Failure("UNAUTHORIZED", f"getting the token of {database.name}: {e}", outcome, key=request.key, cause=e))
-    return _Call(database, request, token).run()
+    reply = _Call(database, request, token).run()
+    if request.lane and (reply.autocommit or not reply.baton):
+        request.lane.release()
+    return reply
 
 
 @dataclass
@@ -79,6 +75,8 @@ class _Call:
         self.last_node: Node | None = None
         self.last_failure: Failure | None = None
         self.failures = self.strangers = 0
+        self.pauses = self.overloads = 0  # the latter are those after a refusal for overload
+        self.overload_since = 0.0
         self.sent = False  # some attempt may have reached a node
         self.doubt = request.in_doubt  # some attempt may have been applied
 
@@ -90,14 +88,36 @@ class _Call:
             while True:
                 self.last_start = monotonic()
                 self.note(self.attempt(node, self.look_around))
-                if self.reply is None:
-                    sleep(max(0, min(pause(self.failures), self.deadline - monotonic())))
-                    self.look_around(may_join=False)
+                while self.reply is None and not self.take_pause():
+                    pass
                 if self.reply is not None:
                     return self.reply
                 node = self.cluster.pick(self.database.name, self.token, self.last_node)
         finally:
             self.reply = self.reply or Reply()  # an interrupt ends the joiners too
+
+    def take_pause(self) -> bool:
+        """Reports whether the budget then allows a repeat. May end the call."""
+        budget, failure, kind = self.cluster.budget, self.last_failure, self.request.kind
+        assert failure
+        if self.pauses + self.overloads == 0 and not kind.finishes:
+            budget.count(1, 0)
+        if failure.wait:
+            self.overloads, self.overload_since = self.overloads + 1, self.overload_since or monotonic()
+            length = overload_pause(failure.wait, self.overloads)
+        else:
+            self.pauses += 1
+            length = pause(self.pauses)
+        # A call that may have been applied goes on, to find out.
+        may_give_up = failure.wait > 0 and not kind.finishes and not (kind.commits and (self.doubt or self.joining))
+        if may_give_up and budget.is_too_long(monotonic() - self.overload_since + length):
+            self.fail(over_budget(failure.message), beside_another=False)
+            return False
+        sleep(max(0, min(length, self.deadline - monotonic())))
+        self.look_around(may_join=False)
+        if self.reply is not None or may_give_up and budget.is_too_long(monotonic() - self.overload_since):
+            return False
+        return kind.finishes or budget.allows(self.database.name, failure.wait > 0)
 
     def attempt(self, node: Node, look_around: Callable[[], None] | None) -> _Attempt:
         began = monotonic()
@@ -110,7 +130,7 @@ class _Call:
             if monotonic() - began >= MAX_SILENCE and self.cluster.should_leave(node, self.database.name, self.token):
                 raise ConnectionError("the node has gone silent, or has lost its cluster")
 
-        exchange, streams = Exchange(node.pool, tick), False
+        exchange, streams = Exchange(node.pool, tick, self.request.lane), False
         try:
             result = self.exchange(node, exchange)
             streams = isinstance(result, Reply) and result.rows is not None
@@ -127,15 +147,16 @@ class _Call:
         dial_timeout = min(_DIAL_TIMEOUT if self.cluster.reached else _FIRST_DIAL_TIMEOUT, self.database.timeout)
         echo = f"{monotonic_ns():x}"  # which differs between forked processes too, and takes no call of the system
         headers = f"{self.headers}Flotilla-Echo: {echo}\r\n" + ("" if node.given else f"Flotilla-Cluster: {node.cluster}\r\n")
-        response = exchange.send(f"/db/{name}/{request.path()}", headers, self.body or None, dial_timeout)
+        asks_first = len(self.body) > LARGE_BODY and not request.kind.finishes and (self.overloads > 0 or self.cluster.budget.is_spent())
+        response = exchange.send(f"/db/{name}/{request.path()}", headers, self.body or None, dial_timeout, asks_first)
         if response.getheader("Flotilla-Echo", echo) != echo:
             raise ConnectionError("the answer is that of another request")
         if response.status == _MISDIRECTED and not node.given:
             return Failure(NO_ANSWER, f"{node.address} has passed to another cluster", retryable=True)
         if response.status != 200 or not response.getheader("Content-Type", "").startswith("application/json"):
-            return replace(_refusal_of(node, response), request_id=response.getheader("X-Request-Id"))
+            return _with_headers(_refusal_of(node, response), response)
         reply = open_cursor(exchange, response, self.database.timeout) if request.as_cursor else request.decode(exchange.read(response))
-        failure = reply.failure = reply.failure and replace(reply.failure, request_id=response.getheader("X-Request-Id"))
+        failure = reply.failure = reply.failure and _with_headers(reply.failure, response)
         setback = None if failure is None or self.is_definite(failure) else failure
         self.cluster.note_answer(node, setback is None, name, response.getheader("Flotilla-Leader"), response.getheader("Flotilla-Cluster"))
         if setback is None:
@@ -169,10 +190,14 @@ class _Call:
             return
         if isinstance(failure := attempt.result, Reply):
             self.reply = failure
+            self.cluster.budget.note_served(self.database.name)
+            if self.pauses + self.overloads > 0 and not self.request.kind.finishes:
+                self.cluster.budget.count(0, 1)
             return
         self.sent |= attempt.sent
         self.doubt |= failure.outcome is Outcome.UNKNOWN
-        self.last_node, self.last_failure = attempt.node, failure
+        self.last_node = None if failure.wait else attempt.node  # after overload, another node would only pass the call on
+        self.last_failure = failure
         self.failures += 1
         self.strangers += failure.stranger and attempt.node.given
         if failure.code == NO_ANSWER:
@@ -194,6 +219,10 @@ class _Call:
         unknown = self.request.kind.commits and (self.doubt or beside_another or self.joining > 0)
         outcome = Outcome.UNKNOWN if unknown else Outcome.NOT_APPLIED
         self.reply = Reply(failure=replace(failure, key=self.request.key, outcome=outcome, retryable=failure.retryable and not unknown))
+
+
+def _with_headers(failure: Failure, response: http.client.HTTPResponse) -> Failure:
+    return replace(failure, request_id=response.getheader("X-Request-Id"), wait=asked_wait(response.getheader("Flotilla-Wait")))
 
 
 def _refusal_of(node: Node, response: http.client.HTTPResponse) -> Failure:

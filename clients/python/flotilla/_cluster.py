@@ -17,6 +17,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from ._address import parse_node
+from ._budget import Budget
 from ._errors import InterfaceError
 from ._http import Address, Exchange, Pool, headers_for
 
@@ -72,6 +73,7 @@ class Cluster:
         self.given = [Node(address, self._tls, given=True) for address in addresses]
         self.leaders: dict[str, Node] = {}  # each database's, as its last answer named it
         self.reached = False  # a node has answered at some time; until then, failure means a bad address
+        self.budget = Budget()
         self._process = os.getpid()  # whose sockets, lock and probes these are
         self._lock = threading.Lock()
         self._all = list(self.given)
@@ -130,7 +132,7 @@ class Cluster:
 
     def forget_connections(self) -> None:
         """A forked process must not use its parent's, nor wait for that one's threads."""
-        self._lock = threading.Lock()
+        self._lock, self.budget = threading.Lock(), Budget()
         for node in {*self._all, *self.leaders.values()}:
             node.pool.clear()
             node.probing = False

@@ -99,6 +99,7 @@ class Failure:
     request_id: str | None = None
     cause: BaseException | None = None
     stranger: bool = False  # what answered is no node, nor a proxy in front of one
+    wait: float = 0  # what its node asks for, if that is overloaded
 
     def error(self) -> DatabaseError:
         # An error of SQL reads as in sqlite3, since libraries go by its text.

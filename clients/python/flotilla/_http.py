@@ -7,7 +7,7 @@ leave a silent node, and needs no thread while all goes well.
 import http.client
 import io
 import os
-import selectors
+import select
 import socket
 import ssl
 import time
@@ -18,6 +18,7 @@ from typing import Any, TypeVar, cast
 TICK = 0.1
 _IDLE_LIFE = 90.0
 _MAX_IDLE = 256
+_CONSENT_TIMEOUT = 1.0  # for a proxy that does not know Expect
 
 Tick = Callable[[], None]
 T = TypeVar("T")
@@ -46,6 +47,14 @@ def headers_for(token: str) -> str:
     return f"{headers}Authorization: Bearer {token}\r\n" if token else headers
 
 
+def _is_readable(sock: socket.socket, timeout: float) -> bool:
+    if not hasattr(select, "poll"):  # which takes any descriptor, unlike select
+        return bool(select.select([sock], [], [], timeout)[0])
+    poll = select.poll()
+    poll.register(sock, select.POLLIN)
+    return bool(poll.poll(1000 * timeout))
+
+
 class Pool:
     """The idle connections to one address. It needs no lock, since a list's pop and append are atomic."""
 
@@ -59,10 +68,8 @@ class Pool:
                 sock, since = self._idle.pop()
             except IndexError:
                 return None
-            with selectors.PollSelector() if hasattr(selectors, "PollSelector") else selectors.SelectSelector() as selector:
-                selector.register(sock, selectors.EVENT_READ)
-                if time.monotonic() - since < _IDLE_LIFE and not selector.select(0):  # or its server has closed it
-                    return sock
+            if time.monotonic() - since < _IDLE_LIFE and not _is_readable(sock, 0):  # or its server has closed it
+                return sock
             sock.close()
 
     def give(self, sock: socket.socket) -> None:
@@ -77,39 +84,86 @@ class Pool:
             sock.close()
 
 
+class Lane:
+    """Keeps a transaction's connection between its calls. In a common pool another thread would take that, and the
+    holder of a lock would queue for a new one behind those that wait for the lock. Like a pool, it needs no lock."""
+
+    def __init__(self) -> None:
+        self._kept: list[tuple[Pool, socket.socket, int]] = []  # with the process that it belongs to
+
+    def keep(self, pool: Pool, sock: socket.socket) -> None:
+        self._kept.append((pool, sock, os.getpid()))
+
+    def take(self, wanted: Pool | None) -> socket.socket | None:
+        """Gives those that are not wanted back to their pools."""
+        while True:
+            try:
+                pool, sock, process = self._kept.pop()
+            except IndexError:
+                return None
+            if process != os.getpid() or pool is wanted and _is_readable(sock, 0):
+                sock.close()
+            elif pool is wanted:
+                return sock
+            else:
+                pool.give(sock)
+
+    def release(self) -> None:
+        """For one whose transaction is not open."""
+        self.take(None)
+
+    def __del__(self) -> None:
+        for _, sock, _ in self._kept:
+            sock.close()
+
+
 class Exchange:
     """A request without a body is a GET."""
 
-    def __init__(self, pool: Pool, tick: Tick) -> None:
+    def __init__(self, pool: Pool, tick: Tick, lane: Lane | None = None) -> None:
         self.tick = tick
         self.sent = False  # until then, it is certain that nothing has left
         self.keeper: int | None = None  # the process that may read on, if the exchange outlasts its call, and so perhaps a fork
-        self._pool = pool
+        self._pool, self._lane = pool, lane
         self._sock: socket.socket | None = None
         self._ticked = time.monotonic()
 
-    def send(self, path: str, headers: str, body: bytes | None, dial_timeout: float) -> http.client.HTTPResponse:
+    def send(self, path: str, headers: str, body: bytes | None, dial_timeout: float, asks_first: bool = False) -> http.client.HTTPResponse:
+        """asks_first has the body wait for the node's consent."""
         address = self._pool.address
         # A node serves calls more cheaply on a connection that has had nothing else, so a GET has its own.
-        sock = self._sock = (body is not None and self._pool.take()) or self._connect(dial_timeout)
+        idle = body is not None and (self._lane and self._lane.take(self._pool) or self._pool.take())
+        sock = self._sock = idle or self._connect(dial_timeout)
         method, length = ("GET", "Connection: close") if body is None else ("POST", f"Content-Length: {len(body)}")
-        head = f"{method} {address.prefix}{path} HTTP/1.1\r\nHost: {address.netloc}\r\n{headers}{length}\r\n\r\n"
-        rest = memoryview(head.encode() + (body or b""))
-        self.sent = True
+        head = f"{method} {address.prefix}{path} HTTP/1.1\r\nHost: {address.netloc}\r\n{headers}{length}\r\n"
+        response = _Response(cast(socket.socket, _Reader(self, sock)), method=method)
+        self.sent, is_refused = True, False
+        if asks_first and body:
+            self._write(sock, f"{head}Expect: 100-continue\r\n\r\n".encode())
+            is_refused = _is_readable(sock, _CONSENT_TIMEOUT) and response.fp.peek()[9:10] not in (b"1", b"")  # the status's first digit
+            self._write(sock, b"" if is_refused else body)
+        else:
+            self._write(sock, f"{head}\r\n".encode() + (body or b""))
+        response.begin()
+        response.will_close |= is_refused  # since the connection still owes the body
+        return response
+
+    def _write(self, sock: socket.socket, data: bytes) -> None:
+        rest = memoryview(data)
         try:
             while rest:
                 rest = rest[self.wait(sock.send, rest):]
         except ConnectionError:
             pass  # a refusal of its head may be waiting
-        response = _Response(cast(socket.socket, _Reader(self, sock)), method=method)
-        response.begin()
-        return response
 
     def read(self, response: http.client.HTTPResponse) -> bytes:
         """Reads the whole body, and lets the connection be used again."""
         body = response.read()
         if self._sock and not response.will_close:
-            self._pool.give(self._sock)
+            if self._lane:
+                self._lane.keep(self._pool, self._sock)
+            else:
+                self._pool.give(self._sock)
             self._sock = None
         return body
 

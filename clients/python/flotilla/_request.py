@@ -11,7 +11,7 @@ from time import monotonic
 from typing import Any, NamedTuple
 
 from ._errors import NO_ANSWER, Failure, answered
-from ._http import Exchange
+from ._http import Exchange, Lane
 from ._sql import Statement, Verb
 from ._values import WireRow
 
@@ -43,6 +43,11 @@ class Kind:
     patience: float = math.inf  # how long an attempt may take before another joins it, in case a proxy has swallowed the first
     ends_transaction: bool = False  # NOT_APPLIED is the transaction's fate, and not only the attempt's
 
+    @property
+    def finishes(self) -> bool:
+        """It is part of an open transaction, which the budget never holds back."""
+        return self.once or self.ends_transaction
+
 
 READ = Kind(patience=35)  # past a node's limit, since a second report slows the first
 WRITE = Kind(commits=True, patience=2)  # it has a key
@@ -69,6 +74,7 @@ class Request:
     steps: list[Step]
     baton: str | None = None
     key: str | None = None
+    lane: Lane | None = None  # that of its transaction, if that spans calls
     rolls_back: bool = False  # it ends a transaction that a failed step has left open
     closes: bool = False  # it ends its stream
     as_cursor: bool = False  # the rows of its one step are streamed

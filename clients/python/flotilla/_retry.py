@@ -5,7 +5,7 @@ from collections.abc import Callable, Generator
 from time import monotonic, sleep
 from typing import TypeVar
 
-from ._call import pause
+from ._budget import pause
 from ._errors import Failure, Outcome
 from ._key import Key, key_in_context
 from ._request import BEGIN_WRITE

@@ -4,12 +4,13 @@ import contextlib
 import os
 import threading
 from collections.abc import Callable, Generator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from . import _request as kinds
 from ._call import Database, call
 from ._cluster import in_background
 from ._errors import NO_ANSWER, Error, Failure, Outcome, ProgrammingError
+from ._http import Lane
 from ._key import Key, awaits_transaction, current_key
 from ._request import BEGIN_READ, BEGIN_WRITE, COMMIT_STEP, Reply, Request, Result, Step, needs_cursor
 from ._run import INTERRUPTED, Run, commit_in, current_run
@@ -38,6 +39,7 @@ class Transaction:
     changed: bool = False  # it may have succeeded
     baton: str | None = None  # None while the opener waits to travel with the first statement
     failure: Failure | None = None  # why it cannot go on
+    lane: Lane = field(default_factory=Lane)
 
 
 class Stream:
@@ -151,7 +153,7 @@ class Stream:
             return
         if tx.key:
             tx.key.give_back(tx, rolled_back=tx.wrote or tx.key.is_failing())
-        if tx.baton and (reply := self._send_rollback(tx.baton)).failure is None:
+        if tx.baton and (reply := self._send_rollback(tx.baton, tx.lane)).failure is None:
             self._adopt(reply)
 
     def begin_to_read(self, why: Failure) -> None:
@@ -173,7 +175,7 @@ class Stream:
         if tx.key:
             tx.key.give_back(tx, rolled_back=tx.wrote and failure.code.startswith("SQLITE_"))
         if tx.baton and failure.outcome is not Outcome.UNKNOWN:
-            in_background(threading.Thread(target=self._send_rollback, args=(tx.baton,)))
+            in_background(threading.Thread(target=self._send_rollback, args=(tx.baton, tx.lane)))
         return tx.failure
 
     def _begin_with(self, key: Key) -> None:
@@ -192,7 +194,7 @@ class Stream:
 
     def _end_with(self, tx: Transaction, ender: Step) -> None:
         def send() -> Reply:
-            reply = call(self.database, Request(kinds.COMMIT, [ender], tx.baton))
+            reply = call(self.database, Request(kinds.COMMIT, [ender], tx.baton, lane=tx.lane))
             if reply.failure and reply.failure.code == "TRANSACTION_COMMITTED":
                 return Reply(autocommit=True)
             return reply
@@ -310,9 +312,9 @@ class Stream:
         self._check(tx, steps)
         tx.wrote = tx.wrote or any(s.statement.may_write for s in steps)
         try:
-            reply = self._advance(tx, Request(kinds.STEP, steps, tx.baton, lacks=self._lacks))
+            reply = self._advance(tx, Request(kinds.STEP, steps, tx.baton, lane=tx.lane, lacks=self._lacks))
             if not tx.failure and needs_cursor(steps, reply):
-                reply = self._advance(tx, Request(kinds.STEP, steps, tx.baton, lacks=self._lacks, as_cursor=True))
+                reply = self._advance(tx, Request(kinds.STEP, steps, tx.baton, lane=tx.lane, lacks=self._lacks, as_cursor=True))
         except BaseException as e:  # such as KeyboardInterrupt
             self.lose(tx, Failure(NO_ANSWER, f"a statement of the transaction has ended with {e!r}; roll it back"))
             raise
@@ -324,7 +326,7 @@ class Stream:
         if tx.baton:
             reply, begun = call(self.database, request), True
         else:
-            reply = self._open(Request(kinds.BEGIN, [tx.opener, *request.steps], key=tx.key.text if tx.key else None))
+            reply = self._open(Request(kinds.BEGIN, [tx.opener, *request.steps], key=tx.key.text if tx.key else None, lane=tx.lane))
             begun, reply.results = bool(reply.results), reply.results[1:]
         may_only_read = not begun and reply.failure is not None and reply.failure.code == "SQLITE_READONLY"
         if may_only_read and tx.opener.statement.sql == BEGIN_WRITE.statement.sql and tx.key is None:  # a library asks for the lock in case
@@ -336,9 +338,9 @@ class Stream:
             reply.failure = self.lose(tx, reply.failure or Failure("SQLITE_MISUSE", "the transaction has ended unexpectedly"))
         return reply
 
-    def _send_rollback(self, baton: str) -> Reply:
+    def _send_rollback(self, baton: str, lane: Lane) -> Reply:
         database = replace(self.database, timeout=min(self.database.timeout, _ROLLBACK_TIMEOUT))
-        return call(database, Request(kinds.ROLLBACK, [_ROLLBACK], baton))
+        return call(database, Request(kinds.ROLLBACK, [_ROLLBACK], baton, lane=lane))
 
     def _note_counters(self, steps: list[Step], reply: Reply) -> None:
         if self._lacks and reply.results:

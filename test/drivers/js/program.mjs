@@ -2,10 +2,11 @@
 import { AsyncResource } from "node:async_hooks";
 import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createClient, FlotillaError, once, retry, withKey } from "../../../clients/js/dist/index.js";
 
 /** @import { Client, Transaction } from "../../../clients/js/dist/index.js" */
-/** @typedef {{kind: string, text: string, list: string[], do: Op[], discovers: boolean}} Op */
+/** @typedef {{kind: string, text: string, list: string[], do: Op[], discovers: boolean, milliseconds: number}} Op */
 /** @typedef {{outcome?: string, message?: string, rows?: string[], inner?: Ending[]}} Ending */
 
 const Database = createRequire(new URL("../../../clients/js/", import.meta.url))("libsql");
@@ -59,10 +60,14 @@ const kinds = {
   try: (_, op, ending, inner) => inner().catch(() => undefined),
   async together(_, op, ending) {
     ending.inner = op.do.map(() => ({}));
-    const all = op.do.map((branch, i) => run(db, branch, ending.inner[i]));
+    const all = op.do.map(async (branch, i) => {
+      if (op.milliseconds > 0) await sleep(i * op.milliseconds);
+      await run(db, branch, ending.inner[i]);
+    });
     await Promise.allSettled(all);
     await Promise.all(all);
   },
+  sleep: (_, op) => sleep(op.milliseconds),
   later: (_, op, ending) => later.push(AsyncResource.bind(() => runAll(db, op.do, ending))),
   fail: () => Promise.reject(new Error("the application's own")),
 };

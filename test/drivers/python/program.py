@@ -5,8 +5,9 @@ import contextvars
 import json
 import sqlite3
 import sys
+import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import flotilla
@@ -73,10 +74,15 @@ class Interpreter:
                     inner()
             case "together":
                 ending["inner"] = [{} for _ in op["do"]]
-                with ThreadPoolExecutor() as pool:
-                    runs = [pool.submit(contextvars.copy_context().run, self.run, self.connect(), *pair) for pair in zip(op["do"], ending["inner"])]
+                runs: list[Future[None]] = []
+                with ThreadPoolExecutor(len(op["do"])) as pool:
+                    for pair in zip(op["do"], ending["inner"]):
+                        runs.append(pool.submit(contextvars.copy_context().run, self.run, self.connect(), *pair))
+                        time.sleep(op["milliseconds"] / 1000)
                 for run in runs:
                     run.result()
+            case "sleep":
+                time.sleep(op["milliseconds"] / 1000)
             case "later":
                 context = contextvars.copy_context()
                 self.later.append(lambda: context.run(inner, self.db))

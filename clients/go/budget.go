@@ -1,0 +1,186 @@
+package flotilla
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// Retries must not keep a cluster overloaded once the cause has gone. All clients follow this rule:
+//
+//   - A call that a node refuses for overload waits as long as the node says, and twice as long each further time.
+//   - A client's budget is spent once its calls have been held up faster than those were served, for some seconds on end.
+//     A job that starts many calls at once, or has a fixed number of workers, never spends it.
+//   - While it is spent, overload holds a call for only a short time, and a database gets one repeat for each success.
+//   - A database that has served nobody for some seconds gets a few repeats a second, however many calls wait for it.
+//
+// See journal/decisions/retry-budget.md.
+const (
+	firstPause, maxPause = 4 * time.Millisecond, 400 * time.Millisecond
+	// maxOverloadPause bounds the doubling, and not what a node asks for.
+	maxOverloadPause = 2 * time.Second
+
+	// So many seconds of piling up spend the budget. It stays so for spentFor, in which the nodes return from an outage.
+	secondsToSpend, spentFor = 4, 15 * time.Second
+	// maxHold is that short time.
+	maxHold = 3 * time.Second
+	// maxCredit is how many successes a database can save up. Without any, it gets a repeat every overloadGap.
+	maxCredit, overloadGap = 10, time.Second
+	// A database counts as away after longer than any failover, and then gets a repeat every awayGap.
+	awayAfter, awayGap = 3 * time.Second, 100 * time.Millisecond
+
+	// A larger body waits for a node's consent, if that is likely to refuse it.
+	largeBody = 256 << 10
+)
+
+// pause returns how long to wait after so many failures.
+func pause(failures int) time.Duration {
+	p := min(firstPause<<min(failures-1, 16), maxPause)
+	return p/2 + rand.N(p/2)
+}
+
+// overloadPause returns how long to wait for the nth time, if a node has asked for so long.
+func overloadPause(asked time.Duration, n int) time.Duration {
+	p := max(asked, min(asked<<min(n-1, 16), maxOverloadPause))
+	return p/2 + rand.N(p)
+}
+
+// askedWait returns zero unless the answer is a refusal for overload. A node of release 0.2 marks none.
+func askedWait(h http.Header) time.Duration {
+	text := h.Get("Flotilla-Wait")
+	if text == "" {
+		return 0
+	}
+	milliseconds, _ := strconv.ParseUint(text, 10, 16) // zero if it is malformed, and about a minute if it is larger
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// A budget is a client's. It counts the calls that are held up, by a failure or in a line, and those of them that are then served.
+type budget struct {
+	mu             sync.Mutex
+	second         time.Time // when the counts began
+	heldUp, served int
+	pilingUp       int // for so many seconds on end
+	spentUntil     time.Time
+}
+
+func (b *budget) count(heldUp, served int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if time.Since(b.second) >= time.Second {
+		if b.pilingUp++; b.heldUp <= 1+b.served*3/2 {
+			b.pilingUp = 0
+		} else if b.pilingUp >= secondsToSpend {
+			b.spentUntil = time.Now().Add(spentFor)
+		}
+		b.second, b.heldUp, b.served = time.Now(), 0, 0
+	}
+	b.heldUp, b.served = b.heldUp+heldUp, b.served+served
+}
+
+func (b *budget) isSpent() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Now().Before(b.spentUntil)
+}
+
+// A pace is that of one database's repeats.
+type pace struct {
+	mu           sync.Mutex
+	credit       int
+	failingSince time.Time // zero if the last attempt was served
+	repeated     time.Time
+}
+
+func (p *pace) noteServed() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.credit, p.failingSince = min(p.credit+1, maxCredit), time.Time{}
+}
+
+// allows reports whether a repeat may go now. isRationed says that it follows overload, and that the budget is spent.
+func (p *pace) allows(isRationed bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	if p.failingSince.IsZero() {
+		p.failingSince = now
+	}
+	switch {
+	case isRationed && p.credit > 0:
+		p.credit--
+	case isRationed && now.Sub(p.repeated) < overloadGap, now.Sub(p.failingSince) >= awayAfter && now.Sub(p.repeated) < awayGap:
+		return false
+	}
+	p.repeated = now
+	return true
+}
+
+// A hold is what a call keeps of all this.
+type hold struct {
+	isCounted     bool
+	pauses        int
+	overloadSince time.Time
+	overloads     int // the pauses for that
+}
+
+// finishes reports whether the request is part of an open transaction. The budget never holds that back.
+func (k kind) finishes() bool { return k.once || k.endsTransaction }
+
+func (c *call) noteHeldUp() {
+	if !c.hold.isCounted && !c.finishes() {
+		c.hold.isCounted = true
+		c.client.budget.count(1, 0)
+	}
+}
+
+func (c *call) noteServed() {
+	if c.pace.noteServed(); c.hold.isCounted {
+		c.client.budget.count(0, 1)
+	}
+}
+
+// nextPause returns how long to wait before the call may be repeated, unless it is to give up.
+func (c *call) nextPause() (_ time.Duration, goesOn bool) {
+	c.noteHeldUp()
+	h := &c.hold
+	if c.last.wait == 0 {
+		h.pauses++
+		return pause(h.pauses), true
+	}
+	if h.overloads++; h.overloads == 1 {
+		h.overloadSince = time.Now()
+	}
+	p := overloadPause(c.last.wait, h.overloads)
+	return p, !c.givesUpAfter(time.Since(h.overloadSince) + p)
+}
+
+// givesUpAfter takes how long overload holds the call. One that may have been applied goes on, to find out.
+func (c *call) givesUpAfter(held time.Duration) bool {
+	return held > maxHold && !(c.doubt && c.commits) && !c.finishes() && c.client.budget.isSpent()
+}
+
+// errOverBudget is not retryable, or [Retry] would go on in the call's place.
+func errOverBudget(why string) *Error {
+	return &Error{Outcome: ErrNotApplied, Code: hrana.CodeNotApplied, Message: "gave up early, since calls come faster than the cluster serves them: " + why}
+}
+
+// mayRepeat comes after a pause.
+func (c *call) mayRepeat() bool {
+	isOverload := c.last.wait > 0
+	if c.finishes() {
+		return true
+	} else if isOverload && c.givesUpAfter(time.Since(c.hold.overloadSince)) {
+		return false
+	}
+	return c.pace.allows(isOverload && c.client.budget.isSpent())
+}
+
+// asksFirst reports whether the next attempt waits for a node's consent before it sends its body.
+func (c *call) asksFirst() bool {
+	return len(c.body) > largeBody && !c.finishes() && (c.hold.overloads > 0 || c.client.budget.isSpent())
+}

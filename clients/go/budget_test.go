@@ -1,0 +1,180 @@
+package flotilla
+
+import (
+	"database/sql"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+func overloaded(*link, *http.Request, []byte, func() []byte) (*http.Response, error) {
+	response, err := problem(503, hrana.CodeNotApplied)
+	response.Header.Set("Flotilla-Wait", "100")
+	return response, err
+}
+
+// serving is a node that takes so long for each call, one at a time, and refuses those that would wait over a second.
+func serving(each time.Duration) fault {
+	var mu sync.Mutex
+	var free time.Time
+	return func(l *link, r *http.Request, body []byte, deliver func() []byte) (*http.Response, error) {
+		mu.Lock()
+		wait := max(time.Until(free), 0)
+		if wait > time.Second {
+			mu.Unlock()
+			return overloaded(l, r, body, deliver)
+		}
+		free = time.Now().Add(wait + each)
+		mu.Unlock()
+		time.Sleep(wait + each)
+		return respond(200, deliver())
+	}
+}
+
+// A tally is of calls that come at an even rate, whatever becomes of them.
+type tally struct {
+	sync.WaitGroup
+	made, failed, slow atomic.Int64
+}
+
+func offer(perSecond int, length time.Duration, call func() error) *tally {
+	t := new(tally)
+	for began := time.Now(); time.Since(began) < length; time.Sleep(time.Second / time.Duration(perSecond)) {
+		t.made.Add(1)
+		t.Go(func() {
+			if began := time.Now(); call() != nil {
+				t.failed.Add(1)
+			} else if time.Since(began) > 150*time.Millisecond {
+				t.slow.Add(1)
+			}
+		})
+	}
+	return t
+}
+
+func insertInto(db *sql.DB) func() error {
+	return func() error { return ways["statement"](db, "r") }
+}
+
+func (l *link) attempts() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int64(len(l.calls))
+}
+
+func TestRetriesEndWithTheBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, db := connect(t, script(serving(20*time.Millisecond)), Config{})
+		defer offer(250, 10*time.Second, insertInto(db)).Wait()
+		before := l.attempts()
+		burst := offer(250, 20*time.Second, insertInto(db))
+		if attempts := l.attempts() - before; attempts > burst.made.Load()*5/4 {
+			t.Errorf("%d calls made %d attempts", burst.made.Load(), attempts)
+		}
+		defer offer(25, 10*time.Second, insertInto(db)).Wait()
+		after := offer(25, 30*time.Second, insertInto(db))
+		if after.Wait(); after.failed.Load()+after.slow.Load() > 0 {
+			t.Errorf("of %d later calls, %d failed and %d were slow", after.made.Load(), after.failed.Load(), after.slow.Load())
+		}
+	})
+}
+
+// lockAfter answers a BEGIN late, and with an error of SQL, since the model has one transaction at a time.
+func lockAfter(wait func() time.Duration) fault {
+	return func(l *link, r *http.Request, body []byte, deliver func() []byte) (*http.Response, error) {
+		time.Sleep(wait())
+		return refusedWith("SQLITE_ERROR")(l, r, body, deliver)
+	}
+}
+
+func getLock(t *testing.T, db *sql.DB) func() error {
+	return func() error {
+		err := Transact(t.Context(), db, func(tx *sql.Tx) error {
+			_, err := tx.Exec("INSERT ?", "r")
+			return err
+		})
+		if e, ok := err.(*Error); ok && e.Code == "SQLITE_ERROR" {
+			return nil
+		}
+		return err
+	}
+}
+
+func TestAFixedNumberOfWorkersNeverGivesUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		node fault
+		call func(*testing.T, *sql.DB) func() error
+	}{
+		"refused":     {serving(20 * time.Millisecond), func(_ *testing.T, db *sql.DB) func() error { return insertInto(db) }},
+		"in the line": {lockAfter(func() time.Duration { return 400 * time.Millisecond }), getLock},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			_, db := connect(t, script(c.node), Config{Timeout: time.Hour})
+			var workers sync.WaitGroup
+			for range 200 {
+				workers.Go(func() {
+					for range 10 {
+						if err := c.call(t, db)(); err != nil {
+							t.Errorf("%s: %v", name, err)
+							return
+						}
+					}
+				})
+			}
+			workers.Wait()
+		})
+	}
+}
+
+func TestAWaitForALongTransactionIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ends := time.Now().Add(12 * time.Second)
+		_, db := connect(t, script(lockAfter(func() time.Duration { return max(time.Until(ends), 10*time.Millisecond) })), Config{})
+		all := offer(20, 20*time.Second, getLock(t, db))
+		if all.Wait(); all.failed.Load() > 0 {
+			t.Errorf("%d of %d failed", all.failed.Load(), all.made.Load())
+		}
+	})
+}
+
+func TestTheTroubleOfOneDatabaseSlowsNoFailoverOfAnother(t *testing.T) {
+	for name, trouble := range map[string]fault{"overloaded": overloaded, "away": refusedWith(hrana.CodeNotApplied)} {
+		synctest.Test(t, func(t *testing.T) {
+			fails := time.Now().Add(10 * time.Second)
+			returns := fails.Add(2 * time.Second)
+			_, troubled := connect(t, script(func(l *link, r *http.Request, body []byte, deliver func() []byte) (*http.Response, error) {
+				if strings.Contains(r.URL.Path, "/acme/") {
+					return trouble(l, r, body, deliver)
+				} else if time.Now().After(fails) && time.Now().Before(returns) {
+					return refusedWith(hrana.CodeNotApplied)(l, r, body, deliver)
+				}
+				return respond(200, deliver())
+			}), Config{})
+			pooled, err := troubled.Conn(t.Context())
+			check(t, err)
+			var other *sql.DB
+			check(t, pooled.Raw(func(raw any) error { other = raw.(*conn).client.DB("other"); return nil }))
+			pooled.Close()
+			var flood sync.WaitGroup
+			flood.Go(func() { offer(20, 15*time.Second, insertInto(troubled)).Wait() })
+			all := offer(100, 15*time.Second, func() error {
+				began := time.Now()
+				err := insertInto(other)()
+				if late := min(time.Since(began), time.Since(returns)); late > maxPause {
+					t.Errorf("%s: a call ended %v after the failover", name, late)
+				}
+				return err
+			})
+			if all.Wait(); all.failed.Load() > 0 {
+				t.Errorf("%s: %d calls failed", name, all.failed.Load())
+			}
+			flood.Wait()
+		})
+	}
+}

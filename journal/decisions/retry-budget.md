@@ -1,0 +1,43 @@
+# A budget for retries
+
+**The problem.** Our clients repeated each refusal within 0.4 s for a minute, bodies of 4 MiB included. After a burst or an outage, those repeats alone kept a node overloaded.
+Transactions piled up inside the client instead, in its line for the write lock, with the same effect: 30 s after a burst, no new one had committed yet.
+
+Two demands pull against each other. A burst of 30 s at five times what holds leaves two minutes of work, which must be gone within 10 s, so most of it must be refused.
+But a job that starts 5,000 writes at once, or runs 200 workers on one database, finishes today and must go on doing so. A node sees the same in both cases.
+
+## The rule
+
+It is stated in [`clients/go/budget.go`](../../clients/go/budget.go), and is the same in TypeScript and Python. `flotilla sql` uses the Go client.
+
+| Part | Kept for each | Why |
+|---|---|---|
+| A refusal for overload has `Flotilla-Wait`, in milliseconds. The call waits 0.5 to 1.5 times that, doubling up to 2 s, and returns to the same leader | Call | Every 503 of 0.2 has `Retry-After`, also during a start, so that cannot mean overload. And a second is too long for a hiccup |
+| The budget is spent once, in each of four seconds on end, more calls were held up than one and a half times the held-up calls that were served | Client | A job of fixed size stops growing at once, and fixed workers are held up as often as they are served. Only an open stream of calls piles up |
+| While it is spent, overload holds a call for 3 s at most | Call | That bounds the backlog. A wait for a leader or a long transaction does not count, and a call that may have been applied goes on to find out |
+| While it is spent, a repeat after overload costs one of its database's successes, or else one goes each second | Database | Attempts fall to little more than one for each call, and a database that is well keeps its own repeats |
+| A database that has served nobody for 3 s gets a repeat every 0.1 s | Database | An outage cost three attempts a second for each waiting call. A failover is shorter, and so unchanged |
+| A body over 256 KiB is sent with `Expect: 100-continue` after a refusal, or while the budget is spent | Call | A refusal then costs no upload. Always sending it would cost every large call a round trip |
+| A transaction has a pool of connections to itself from its `BEGIN` to its end | Transaction | In a common pool a waiting `BEGIN` takes the holder's connection. The budget never holds back a step or a `COMMIT` |
+
+## Options that lost
+
+These were reasoned through, and not built.
+
+| Option | Why not |
+|---|---|
+| A bucket of tokens that successes fill, and an error when it is empty, as in gRPC | The job of 5,000 writes fails, although nothing is wrong |
+| Never give up, and pace the repeats by the successes | The backlog then takes all spare capacity until its minute is over, so new calls stay slow. Paced more gently, a job beside a trickle of calls times out |
+| Judge piling up by all of a client's calls | Ten reports a second that pile up vanish beside 200 postings that do not |
+| Judge it for each database | With 1,200 databases, each sees too few calls a second to tell |
+| Give up once a later call has been served | Fixed workers overtake each other all the time |
+| Python's own line of four `BEGIN`s | Each of its waiters is a thread, so a process has at most hundreds, against a node's 10,000 connections. Across processes a line does nothing |
+
+## What it costs
+
+- A program that starts calls faster than they are served for over four seconds now gets errors, where it got its answers late if the backlog cleared within a minute.
+- The budget is the client's. One database's flood or outage spends it, and another database's calls then also give up after 3 s of overload. They are not slowed.
+- Calls that wait in `database/sql` for a pool that `SetMaxOpenConns` bounds are outside the budget.
+- A node of 0.2 marks no refusal, so only the lines and the pace for a database that is away apply to it.
+
+**Tests.** `drivers.TestTheBudgetOfAllClients` has the cases for all three clients, and `clients/go/budget_test.go` those that need a simulated clock.
