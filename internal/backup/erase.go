@@ -8,14 +8,13 @@ import (
 	"time"
 )
 
-// Erased returns the groups of which nothing is to be kept.
+// Erased returns the groups of which nothing is to be kept, and bars them as [Archive.Bar] does.
 func (a *Archive) Erased(ctx context.Context) (map[uint64]bool, error) {
 	marks, err := a.marks(ctx, erased)
-	groups := map[uint64]bool{}
-	for _, e := range marks {
-		groups[e.Group] = true
+	if err != nil {
+		return nil, err
 	}
-	return groups, err
+	return a.gate.noteListing(marks), nil
 }
 
 // Holds reports whether a pack has changes of any of some groups.
@@ -91,23 +90,34 @@ func (a Catalog) purge(ctx context.Context, groups ...End) error {
 	return err
 }
 
-func (a Catalog) sweepErased(ctx context.Context, z Horizon) error {
+// SweepErased deletes what has come in late of all that are marked, and then the old marks. Only those tell a node that
+// was away what to take back, so they stay until allKnow says that every node has barred their groups.
+func (a Catalog) SweepErased(ctx context.Context, keep time.Duration, allKnow func(context.Context, []uint64) bool) error {
 	marks, err := a.marks(ctx, erased)
-	if len(marks) > 0 {
-		err = a.purge(ctx, marks...)
+	if len(marks) == 0 {
+		return err
 	}
+	z, unprobed := a.Horizon(ctx, keep)
+	var groups []uint64
+	var old []string
 	for _, e := range marks {
 		// A dead node's packs are regrouped after hours, however short the retention is.
-		if err == nil && z.passed(e.Time.Add(24*time.Hour), e.stored) {
-			err = a.delete(ctx, e.key)
+		if unprobed == nil && z.passed(e.Time.Add(24*time.Hour), e.stored) {
+			groups, old = append(groups, e.Group), append(old, e.key)
 		}
 	}
-	return err
+	if len(old) > 0 && !allKnow(ctx, groups) {
+		old = nil
+	}
+	if err := cmp.Or(a.purge(ctx, marks...), err, unprobed); err != nil {
+		return err
+	}
+	return a.delete(ctx, old...)
 }
 
-// DropUnfinishedPacks is for a node that is not uploading any. No erasure could tell whose changes they have.
-func (s *Spool) DropUnfinishedPacks(ctx context.Context, node string) error {
-	return s.archive.store.DropUnfinished(ctx, "packs/"+node+"/")
+// DropUnfinishedPacks fails any that the node is uploading. No erasure could tell whose changes they have.
+func (a *Archive) DropUnfinishedPacks(ctx context.Context, node string) error {
+	return a.store.DropUnfinished(ctx, "packs/"+node+"/")
 }
 
 // ErasedNames returns those of some names of which any database is marked.

@@ -84,14 +84,13 @@ func (a *Archive) sweep(ctx context.Context, prefix string, db Database, z Horiz
 }
 
 // SweepRest deletes what has expired and has no leader to sweep it: databases that have ended, if gone agrees,
-// superseded lists, and whatever has come in late of those that are erased or have expired.
+// superseded lists, and whatever has come in late of those that have expired.
 func (a Catalog) SweepRest(ctx context.Context, keep time.Duration, gone func(context.Context, Database) (bool, error)) error {
 	z, err := a.Horizon(ctx, keep)
 	if err != nil {
 		return err
 	}
-	return errors.Join(a.sweepEnded(ctx, z, gone), a.sweepErased(ctx, z), a.sweepStrays(ctx, z), a.sweepLists(ctx, z),
-		a.sweepRegrouped(ctx, z))
+	return errors.Join(a.sweepEnded(ctx, z, gone), a.sweepStrays(ctx, z), a.sweepLists(ctx, z), a.sweepRegrouped(ctx, z))
 }
 
 // SweepEnded is [Archive.Sweep] for each database that has ended within the retention.

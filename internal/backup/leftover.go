@@ -115,7 +115,7 @@ func (s *Spool) SendLeftovers(ctx context.Context) error {
 	}
 	listed, err := s.archive.ListPacks(ctx, s.node)
 	if err == nil {
-		err = s.DropUnfinishedPacks(ctx, s.node)
+		err = s.archive.DropUnfinishedPacks(ctx, s.node)
 	}
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A healthy cell cannot create or delete some names, if the root's cell fails during a split](split-stops-a-healthy-cell.md)
 - [A table that is named like a part of a full-text index cannot be written](table-named-like-a-shadow-is-read-only.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
+- [An upload that was on its way can reach the bucket after an erasure](upload-arrives-after-its-erasure.md)
 
 **Fixed since 0.2.0**
 

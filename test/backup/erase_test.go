@@ -1,11 +1,16 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestALateRepeatOfAnErasureSparesALaterDatabase(t *testing.T) {
@@ -94,4 +99,46 @@ func TestARepeatedRecoveryDoesNotMakeAgainWhatWasErased(t *testing.T) {
 	s.want(0, "", "db erase acme --yes")
 	s.want(3, "erased in this cluster", "backup recover --lost-at unknown --from", first)
 	s.want(1, "", "db describe acme")
+}
+
+func TestAFileThatArrivesAfterItsErasureIsTakenBack(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	var held atomic.Bool
+	begun, erased := make(chan struct{}), make(chan struct{})
+	release := sync.OnceFunc(func() { close(erased) })
+	t.Cleanup(release)
+	s.bucket.OnPut(func(key string) {
+		if strings.HasSuffix(key, ".base") && held.CompareAndSwap(false, true) {
+			close(begun)
+			<-erased
+		}
+	})
+	s.create("late")
+	<-begun
+	leader := s.LeaderOf("late")
+	leader.Pause()
+	s.Eventually("it is erased", func() error {
+		var answer struct{ Erased bool }
+		err := s.Others(leader)[0].Admin(http.MethodDelete, "/v1/databases/late?erase=1", nil, &answer)
+		if err == nil && !answer.Erased {
+			err = errors.New("some is left")
+		}
+		return err
+	})
+	release()
+	files := func(want int) func() error {
+		return func() error {
+			if bases := storetest.Files(t, s.bucket.Dir, ".base"); len(bases) != want {
+				return fmt.Errorf("the bucket has %v", bases)
+			}
+			return nil
+		}
+	}
+	s.Eventually("the file arrives", files(2))
+	knownbug.Expect(t, "upload-arrives-after-its-erasure", files(1)())
+	leader.Resume()
+	s.Eventually("only the neighbour's is left", files(1))
 }

@@ -50,6 +50,10 @@ func (s *Saver) work(ctx context.Context, c *workerPool) {
 		}) {
 			return
 		}
+		if s.archive.Barred(was.Group) { // the node is about to hear of the deletion, and no job would ever be done
+			s.update(func() { d.busy, d.resumeAt = false, time.Now().Add(watchEvery) })
+			continue
+		}
 		err := do(s, ctx, d, was)
 		s.update(func() {
 			if d.busy = false; d.failure.end(err) {

@@ -146,12 +146,16 @@ func (s *Saver) measureLeftovers() {
 
 // uploadPacks sends them in order, so that a missing one can be told from one that is late.
 func (s *Saver) uploadPacks(ctx context.Context) {
+	hadLeftovers := s.spool.LeftoverBytes() > 0
 	for s.await(ctx, s.mayWrite) && s.attempt(resending, func() error {
 		defer s.measureLeftovers()
 		return s.spool.SendLeftovers(ctx)
 	}) != nil {
 		s.checkKeyNow.ring()
 		sleep(ctx, retryAfter)
+	}
+	if hadLeftovers { // an erasure may have overtaken one
+		s.tidyNow.ring()
 	}
 	var q *queued
 	for s.await(ctx, func() bool {
@@ -190,6 +194,7 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 				s.tidyNow.ring()
 			}
 		})
+		s.takeBackNow.ring()
 		q = nil // an unspooled pack has its changes, and the next may be long in coming
 	}
 }
@@ -372,8 +377,7 @@ func (s *tidier) regroup(ctx context.Context, view *backup.PackView) error {
 		}
 	}
 	s.update(func() {
-		due := s.regroupDue() || slices.ContainsFunc(s.uploaded, func(p *backup.Pack) bool { return p.Holds(erased) })
-		if due && s.unfinished == nil {
+		if due := s.regroupDue() || anyHolds(s.uploaded, erased); due && s.unfinished == nil {
 			s.unfinished = s.uploaded
 		}
 	})
@@ -457,7 +461,7 @@ func (s *tidier) regroupAbandoned(ctx context.Context, view *backup.PackView, er
 	}
 	if err == nil && len(adopted) > 0 {
 		if s.tidyNow.ring(); adopted[0].Node != s.o.Node { // there may be more
-			err = s.spool.DropUnfinishedPacks(ctx, adopted[0].Node)
+			err = s.archive.DropUnfinishedPacks(ctx, adopted[0].Node)
 		}
 	}
 	return err

@@ -135,6 +135,12 @@ type Options struct {
 	OldLeaders func() bool
 	// AllowsFifth, if set, reports whether it may save what format.Coverage numbers.
 	AllowsFifth func() bool
+	// AllForget, if set, calls [Saver.Forget] at every node, and reports whether each has answered false.
+	AllForget func(ctx context.Context, groups []uint64) bool
+}
+
+func (o *Options) allForget(ctx context.Context, groups []uint64) bool {
+	return o.AllForget == nil || o.AllForget(ctx, groups)
 }
 
 func (o *Options) allowsFifth() bool { return o.AllowsFifth != nil && o.AllowsFifth() }
@@ -151,7 +157,7 @@ type Saver struct {
 	farPacks *backup.Packs // for the databases that may have come from another cell
 	opened   chan struct{}
 
-	packNow, checkKeyNow, tidyNow, remainsNow bell
+	packNow, checkKeyNow, tidyNow, remainsNow, takeBackNow bell
 
 	largeMend turn       // admits one at a time
 	scanning  sync.Mutex // orders scans, so that none replaces a later one
@@ -205,7 +211,7 @@ func New(o Options) *Saver {
 		o: o, started: time.Now(), plannedUpTo: time.Now(),
 		spoolLimit: o.SpoolLimit, opened: make(chan struct{}), databases: map[uint64]*database{},
 		packNow: make(bell, 1), checkKeyNow: make(bell, 1), tidyNow: make(bell, 1), remainsNow: make(bell, 1),
-		largeMend: make(turn, 1), barred: o.Barred,
+		takeBackNow: make(bell, 1), largeMend: make(turn, 1), barred: o.Barred,
 	}
 	s.changed, s.buffer = sync.NewCond(&s.mu), commit.NewBuffer(bufferSize, s.packNow.ring)
 	return s
@@ -239,6 +245,7 @@ func (s *Saver) Run(ctx context.Context) {
 	}
 	go (&tidier{Saver: s, earlier: s.spool.EarlierRuns()}).tidy(ctx) // before those are sent and dropped
 	go s.uploadPacks(lasting)
+	go s.takeBack(lasting)
 	go s.readBack(ctx)
 	go s.readBackDeleted(ctx)
 	go s.tendRemains(ctx)

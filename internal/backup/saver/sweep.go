@@ -41,7 +41,9 @@ func (s *Saver) sweepRest(ctx context.Context) {
 				*last = time.Now()
 			}
 		}
-		sweep(&restAt, min(sweepRestEvery, keep), func() error { return a.SweepRest(ctx, keep, s.o.Source.Ended) })
+		sweep(&restAt, min(sweepRestEvery, keep), func() error {
+			return errors.Join(a.SweepRest(ctx, keep, s.o.Source.Ended), a.SweepErased(ctx, keep, s.o.allForget))
+		})
 		sweep(&endedAt, min(day, keep/4), func() error { return a.SweepEnded(ctx, keep) })
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 )
 
 // NotErased lists where an erased database's data may still be.
@@ -21,6 +23,7 @@ var NotErased = []string{
 	"forks and exports",
 	"older archives",
 	"old versions of objects, and unfinished uploads that the store does not list",
+	"an upload that arrives later, as from a node that is paused: that node then deletes it, or if it dies, the others within three hours",
 }
 
 // Erase deletes a database, unless it has been, and removes it and all earlier ones of its name from the archive. It returns
@@ -124,6 +127,16 @@ func (b *Backup) eraseSaved(ctx context.Context, a *reader, db tenants.Ref) (lef
 	if err := b.failureInCellOf(name, failures); err != nil {
 		return 0, err
 	}
+	for _, node := range topology.Names(b.View().Members()) {
+		if _, answered := busy[node]; !answered {
+			if err := a.DropUnfinishedPacks(ctx, node); err != nil {
+				return 0, err
+			}
+		}
+	}
+	if view, err = a.packs.View(ctx, time.Now()); err != nil { // a pack since the last view may have seen no mark
+		return 0, err
+	}
 	left, err = a.Erase(ctx, name, groups, view)
 	for _, uploading := range busy {
 		if uploading {
@@ -131,6 +144,12 @@ func (b *Backup) eraseSaved(ctx context.Context, a *reader, db tenants.Ref) (lef
 		}
 	}
 	return left, err
+}
+
+// allForget asks the nodes that seem down too.
+func (b *Backup) allForget(ctx context.Context, groups []uint64) bool {
+	busy, failures := askEach(ctx, b, topology.Names(b.View().Members()), callForget, groups, env.Patience)
+	return len(failures) == 0 && !slices.Contains(slices.Collect(maps.Values(busy)), true)
 }
 
 func (b *Backup) forgetHere(_ context.Context, groups []uint64) (busy bool, _ error) {

@@ -264,6 +264,7 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 		Spool: on, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk, Barred: !w.admitAtOnce(),
 		OldLeaders:  func() bool { return !b.View().Allows(format.Fourth) },
 		AllowsFifth: func() bool { return b.View().Allows(format.Fifth) },
+		AllForget:   b.allForget,
 	})
 	b.saving.Store(s)
 	defer b.saving.Store(nil)
