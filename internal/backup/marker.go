@@ -151,11 +151,7 @@ func (s *Spool) Witness(ctx context.Context, p *Pack) error {
 }
 
 func putFooter(ctx context.Context, a *Archive, p *Pack, key string) error {
-	var marker bytes.Buffer
-	if err := a.writeFooter(&marker, key, p.sections); err != nil {
-		return err
-	}
-	return a.store.Put(ctx, key, &marker)
+	return a.store.Put(ctx, key, a.key.footer(key, p.sections))
 }
 
 // missingPacks compares the listing of a node's packs with their markers, and returns those that only a marker tells of.

@@ -12,8 +12,6 @@ const (
 	// It outruns the packs that come meanwhile by regroupLead, and ends within regroupTime.
 	regroupLead, regroupTime = 4, regroupPatience * 3 / 4
 	slowestRegrouping        = 4 << 20 // bytes a second
-	// readsOfAPart are the one that finds a sound copy, and the one that uploads it.
-	readsOfAPart = 2
 )
 
 // A pace spreads reads evenly. It is safe for concurrent use, and nil has none wait.
@@ -34,7 +32,7 @@ func regroupPace(packs []*Pack) *pace {
 		between := time.Duration(max(packs[n-1].Time-packs[n-2].Time, 1)) * time.Microsecond
 		rate = max(rate, regroupLead*float64(packs[n-1].Size)/between.Seconds())
 	}
-	return &pace{bytesPerSecond: readsOfAPart * rate, next: time.Now()}
+	return &pace{bytesPerSecond: rate, next: time.Now()}
 }
 
 // wait returns when the bytes before these have had their time, or ctx has ended.

@@ -25,7 +25,7 @@ func TestARegroupingIsSpreadButOutrunsNewPacks(t *testing.T) {
 				packs = append(packs, &Pack{Size: c.size, Time: i * c.every.Microseconds()})
 			}
 			p, began := regroupPace(packs), time.Now()
-			for range readsOfAPart*c.count + 1 {
+			for range c.count + 1 {
 				p.wait(t.Context(), c.size)
 			}
 			if took := time.Since(began).Round(time.Millisecond); took != c.takes {

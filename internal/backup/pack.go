@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -48,29 +46,56 @@ func (a *Archive) sectionOf(r *commit.Run) section {
 	return section{Name: a.nameDigest(r.Name), Group: r.Group, From: a.Point(r.From), To: a.Point(r.To)}
 }
 
-// writePack writes the object for a key. It gives each section its Offset and Size.
-func (a *Archive) writePack(w io.Writer, key string, sections []section, sealed func(i int) (io.Reader, error)) error {
-	var offset int64
-	for i := range sections {
-		r, err := sealed(i)
-		if err == nil {
-			sections[i].Size, err = io.Copy(w, r)
-		}
-		if err != nil {
-			return err
-		}
-		sections[i].Offset, offset = offset, offset+sections[i].Size
-	}
-	return a.writeFooter(w, key, sections)
+// A packing reads as the object for a key, and gives each section its Offset and Size on the way.
+type packing struct {
+	key      key
+	name     string
+	sections []section
+	sealed   func(i int) (io.Reader, error)
+
+	// open is the rest of the section numbered at, or after the last of the footer. size counts what has been read.
+	open io.Reader
+	at   int
+	size int64
 }
 
-func (a *Archive) writeFooter(w io.Writer, key string, sections []section) error {
-	footer, _ := binary.Append([]byte{footerMark}, binary.BigEndian, sections) // its fields have fixed sizes
-	length, err := io.Copy(w, a.key.seal(key, bytes.NewReader(footer), int64(len(footer))))
-	if err != nil {
-		return err
+func (a *Archive) packing(key string, sections []section, sealed func(i int) (io.Reader, error)) *packing {
+	return &packing{key: a.key, name: key, sections: sections, sealed: sealed}
+}
+
+// Read fills all of b, however small the sections are.
+func (p *packing) Read(b []byte) (n int, err error) {
+	for n < len(b) && err == nil {
+		if p.open == nil {
+			err = p.openNext()
+			continue
+		}
+		var read int
+		read, err = p.open.Read(b[n:])
+		n, p.size = n+read, p.size+int64(read)
+		if err == io.EOF && p.at < len(p.sections) {
+			p.sections[p.at].Size = p.size - p.sections[p.at].Offset
+			p.open, p.at, err = nil, p.at+1, nil
+		}
 	}
-	return binary.Write(w, binary.BigEndian, uint32(length))
+	return n, err
+}
+
+func (p *packing) openNext() (err error) {
+	if p.at == len(p.sections) {
+		p.open = p.key.footer(p.name, p.sections)
+		return nil
+	}
+	p.sections[p.at].Offset = p.size
+	p.open, err = p.sealed(p.at)
+	return err
+}
+
+// footer returns that of the object with some name, and its length.
+func (k key) footer(name string, sections []section) io.Reader {
+	plain, _ := binary.Append([]byte{footerMark}, binary.BigEndian, sections)        // its fields have fixed sizes
+	sealed, _ := io.ReadAll(k.seal(name, bytes.NewReader(plain), int64(len(plain)))) // all is in memory
+	return bytes.NewReader(binary.BigEndian.AppendUint32(sealed, uint32(len(sealed))))
 }
 
 // putLog uploads sections that continue each other.
@@ -85,21 +110,12 @@ func (a *Archive) putLog(ctx context.Context, sections []section, sealed func(i 
 	return o, err
 }
 
-// putPack uploads what writePack writes, and returns its size.
+// putPack uploads a [packing], and returns its size.
 func putPack(ctx context.Context, a *Archive, key string, sections []section, sealed func(i int) (io.Reader, error)) (
 	int64, error) {
-	r, w := io.Pipe()
-	var size counter
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		buffered := bufio.NewWriterSize(io.MultiWriter(w, &size), 64<<10)
-		w.CloseWithError(cmp.Or(a.writePack(buffered, key, sections, sealed), buffered.Flush()))
-	}()
-	err := a.store.Put(ctx, key, r)
-	r.Close()
-	<-written
-	return int64(size), err
+	p := a.packing(key, sections, sealed)
+	err := a.store.Put(ctx, key, p)
+	return p.size, err
 }
 
 // PutLog saves a run by itself. It starts at from, whose Content its own From need not tell.

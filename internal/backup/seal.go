@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -111,68 +110,56 @@ func (k key) seal(label string, plain io.Reader, size int64) io.Reader {
 // open undoes seal. It passes on no byte that is not authentic, and ends in io.EOF only if the stream
 // is whole and nothing follows it. It fails with [ErrDamaged], or with sealed's own error.
 func (k key) open(label string, sealed io.Reader) io.Reader {
-	return k.unseal(label, sealed, func(room *room, packed []byte) (_ []byte, err error) {
-		room.plain, err = s2.Decode(room.plain[:cap(room.plain)], packed)
-		return room.plain, err
+	return k.unseal(label, sealed, func(room *room) (_ []byte, err error) {
+		room.sealed, err = s2.Decode(room.sealed[:cap(room.sealed)], room.plain)
+		return room.sealed, err
 	})
 }
 
-// authenticate is open for a reader that only asks whether the stream is whole. It leaves the pieces compressed.
-func (k key) authenticate(label string, sealed io.Reader) io.Reader {
-	return k.unseal(label, sealed, func(_ *room, packed []byte) ([]byte, error) { return packed, nil })
+// checked is open for a reader that wants the stream as it is, still sealed.
+func (k key) checked(label string, sealed io.Reader) io.Reader {
+	return k.unseal(label, sealed, func(room *room) ([]byte, error) { return room.sealed, nil })
 }
 
-func (k key) unseal(label string, sealed io.Reader, unpack func(*room, []byte) ([]byte, error)) io.Reader {
+// unseal gives pass each piece that is authentic: as it was read, the first with the salt, and decrypted.
+func (k key) unseal(label string, sealed io.Reader, pass func(*room) ([]byte, error)) io.Reader {
 	var aead cipher.AEAD
 	room := rooms.Get().(*room)
 	return &pieces{release: room.release, next: func(number uint64) (_ []byte, last bool, err error) {
+		before := headerSize
 		if number == 0 {
-			salt := make([]byte, saltSize)
-			if err := fill(sealed, salt); err != nil {
-				return nil, false, err
-			}
-			aead = k.derive(salt, label)
+			before += saltSize
 		}
-		header := make([]byte, headerSize)
-		if err := fill(sealed, header); err != nil {
+		if err := fill(sealed, sized(&room.sealed, before)); err != nil {
 			return nil, false, err
 		}
-		length := int(binary.BigEndian.Uint32(header) &^ lastPiece)
+		if number == 0 {
+			aead = k.derive(room.sealed[:saltSize], label)
+		}
+		header := binary.BigEndian.Uint32(room.sealed[before-headerSize:])
+		length, last := int(header&^lastPiece), header&lastPiece != 0
 		if length > s2.MaxEncodedLen(pieceSize)+aead.Overhead() {
 			return nil, false, errAltered
 		}
-		in := sized(&room.sealed, length)
-		if err := fill(sealed, in); err != nil {
+		room.sealed = slices.Grow(room.sealed, length)[:before+length]
+		in := room.sealed
+		if err := fill(sealed, in[before:]); err != nil {
 			return nil, false, err
 		}
-		if in, err = aead.Open(in[:0], nonce(number, header), in, nil); err == nil {
-			in, err = unpack(room, in)
+		if room.plain, err = aead.Open(sized(&room.plain, length)[:0], nonce(number, in[before-headerSize:before]), in[before:], nil); err == nil {
+			in, err = pass(room)
 		}
 		if err != nil {
 			return nil, false, errAltered
 		}
-		if last = binary.BigEndian.Uint32(header)&lastPiece != 0; last {
-			if err := fill(sealed, header[:1]); err == nil {
+		if last {
+			if err := fill(sealed, make([]byte, 1)); err == nil {
 				return nil, false, errAltered
 			} else if !errors.Is(err, errCutShort) {
 				return nil, false, err
 			}
 		}
 		return in, last, nil
-	}}
-}
-
-// checked passes a sealed stream on as it is, and ends in io.EOF only if open would.
-func (k key) checked(label string, sealed io.Reader) io.Reader {
-	var read bytes.Buffer
-	packed := k.authenticate(label, io.TeeReader(sealed, &read))
-	return &pieces{next: func(uint64) ([]byte, bool, error) {
-		read.Reset()
-		_, err := io.CopyN(io.Discard, packed, pieceSize)
-		if err == io.EOF {
-			return read.Bytes(), true, nil
-		}
-		return read.Bytes(), false, err
 	}}
 }
 

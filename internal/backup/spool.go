@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,14 +49,18 @@ func (a *Archive) Spool(node string, on SpoolDisk) *Spool {
 	return &Spool{archive: a, node: node, SpoolDisk: on}
 }
 
-// Add makes the next pack.
+// Add makes the next pack. Unless it fails, it frees the runs.
 func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
 	p := s.nextPack(runs)
-	err := s.write(p, func(w io.Writer) error { return s.archive.writePack(w, p.Key(), p.sections, s.sealRuns(p, runs)) })
-	if err == nil {
-		s.seq = p.Seq
+	err := s.write(p, s.archive.packing(p.Key(), p.sections, s.sealRuns(p, runs)))
+	if err != nil {
+		return p, err
 	}
-	return p, err
+	s.seq = p.Seq
+	for _, r := range runs {
+		r.Free()
+	}
+	return p, nil
 }
 
 func (s *Spool) nextPack(runs []*commit.Run) *Pack {
@@ -114,7 +119,6 @@ func (s *Spool) uploadWhole(ctx context.Context, p *Pack) error {
 		return asRot(err)
 	}
 	defer f.Close()
-	defer f.Evict(p.Size) // it is not read again for minutes, and the tenants have a use for the memory
 	all := f.reader(0, p.Size)
 	_, err = putPack(ctx, s.archive, p.Key(), slices.Clone(p.sections), func(i int) (io.Reader, error) {
 		return s.archive.key.checked(p.sections[i].label(), io.LimitReader(all, p.sections[i].Size)), nil
@@ -152,10 +156,7 @@ func (s *Spool) Adopt(ctx context.Context, p *Pack) (*Pack, error) {
 	}
 	defer r.Close()
 	adopted := *p
-	return &adopted, s.write(&adopted, func(w io.Writer) error {
-		_, err := io.Copy(w, r)
-		return err
-	})
+	return &adopted, s.write(&adopted, r)
 }
 
 // Drop removes the spool's copy of a pack.
@@ -184,7 +185,7 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	byGroup, until, pace := map[uint64][]part{}, time.Now().Add(regroupPatience), regroupPace(packs)
 	for _, p := range packs {
 		for _, section := range p.sections {
-			next := part{section: section, pack: p, until: until, pace: pace}
+			next := part{section: section, pack: p, until: until, pace: pace, archived: p.Unspooled}
 			if _, filed := s.filed.Load(next.id()); !filed && !erased[section.Group] {
 				byGroup[section.Group] = append(byGroup[section.Group], next)
 			}
@@ -224,29 +225,57 @@ func (s *Spool) Withdraw(ctx context.Context, packs []*Pack) error {
 	return nil
 }
 
+// regroup uploads a log for each unbroken run of one database's parts.
 func (s *Spool) regroup(ctx context.Context, parts []part) error {
 	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.From.Index, b.From.Index) })
-	var run []part
-	for _, p := range parts {
-		switch err := s.find(ctx, &p); {
-		case errors.Is(err, ErrDamaged):
-			err = s.archive.noteLoss(ctx, tenantPrefix(p.Name, p.Group), p.object(p.pack), err)
-			if err != nil {
-				return err
-			}
-			continue
-		case err != nil:
+	for run := range unbroken(parts) {
+		err := s.upload(ctx, run)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, store.ErrNotFound) {
+			err = s.uploadAroundDamage(ctx, run)
+		}
+		if err != nil {
 			return err
 		}
-		if len(run) > 0 && !run[len(run)-1].To.Lasts(p.From) {
-			if err := s.upload(ctx, run); err != nil {
-				return err
-			}
-			run = nil
-		}
-		run = append(run, p)
 	}
-	return s.upload(ctx, run)
+	return nil
+}
+
+// unbroken yields the longest runs in which each part continues the one before.
+func unbroken(parts []part) iter.Seq[[]part] {
+	return func(yield func([]part) bool) {
+		for from, i := 0, 1; i <= len(parts); i++ {
+			if i < len(parts) && parts[i-1].To.Lasts(parts[i].From) {
+				continue
+			}
+			if !yield(parts[from:i]) {
+				return
+			}
+			from = i
+		}
+	}
+}
+
+// uploadAroundDamage first looks for a sound copy of each part, and notes the loss of those that have none.
+func (s *Spool) uploadAroundDamage(ctx context.Context, parts []part) error {
+	var sound []part
+	for _, p := range parts {
+		p.archived = false
+		err := s.find(ctx, &p)
+		if err == nil {
+			sound = append(sound, p)
+		} else if errors.Is(err, ErrDamaged) {
+			err = s.archive.noteLoss(ctx, tenantPrefix(p.Name, p.Group), p.object(p.pack), err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for run := range unbroken(sound) {
+		if err := s.upload(ctx, run); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // find looks for an authentic copy of a part, and fails with [ErrDamaged] if neither the spool nor the archive has one.
@@ -257,7 +286,7 @@ func (s *Spool) find(ctx context.Context, p *part) error {
 			return err
 		}
 		defer sealed.Close()
-		return discard(s.archive.key.authenticate(p.label(), sealed))
+		return discard(s.archive.key.checked(p.label(), sealed))
 	}
 	err := authenticate()
 	if p.archived = errors.Is(err, ErrDamaged); p.archived {
@@ -290,9 +319,6 @@ func (s *Spool) readParts(ctx context.Context, parts []part) (sealed func(i int)
 }
 
 func (s *Spool) upload(ctx context.Context, run []part) error {
-	if len(run) == 0 {
-		return nil
-	}
 	sections := make([]section, len(run))
 	for i, p := range run {
 		sections[i] = p.section

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"strings"
@@ -112,4 +113,51 @@ func TestARepeatedRegroupingDoesOnlyWhatHasFailed(t *testing.T) {
 	if got := throttled.taken.Load(); got != databases {
 		t.Errorf("it has uploaded %d logs", got)
 	}
+}
+
+// countsReads counts the bytes that are read from a spool.
+type countsReads struct {
+	disk.FS
+	read *atomic.Int64
+}
+
+type countedFile struct {
+	disk.File
+	read *atomic.Int64
+}
+
+func (c countsReads) Open(path string, mode disk.Mode) (disk.File, error) {
+	f, err := c.FS.Open(path, mode)
+	return countedFile{f, c.read}, err
+}
+
+func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.read.Add(int64(len(p)))
+	return f.File.ReadAt(p, offset)
+}
+
+// busyRuns are those of a busy leader: some 100 kB of small changes to each of 40 databases.
+func busyRuns(after uint64) (runs []*commit.Run) {
+	delta := make([]byte, 1000)
+	for group := range uint64(40) {
+		run := commit.NewRun(group+1, fmt.Sprint("db", group), commit.Position{Index: after})
+		for index := after + 1; index <= after+100; index++ {
+			rand.Read(delta)
+			run.Add(commit.Change{Position: commit.Position{Index: index, Changed: index}, Delta: delta})
+		}
+		runs = append(runs, run)
+	}
+	return runs
+}
+
+func TestARegroupingReadsEachByteOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, read := newSpool(newCatalog(t)), new(atomic.Int64)
+		s.FS = countsReads{s.FS, read}
+		p, err := s.Add(busyRuns(1))
+		must(t, err)
+		if must(t, s.Regroup(t.Context(), []*Pack{p})); read.Load() > p.Size {
+			t.Errorf("it has read %d bytes of a pack of %d", read.Load(), p.Size)
+		}
+	})
 }

@@ -16,6 +16,9 @@ import (
 // slice is how much of a pack is written or read in one turn.
 const slice = 256 << 10
 
+// worthEvicting is the size of a section that shares few pages with others.
+const worthEvicting = 32 << 10
+
 // The writing or sending of a pack gives way for packPatience, and a regrouping for regroupPatience. The rest is
 // done flat out, or a node that has no slack would fall ever further behind.
 const packPatience, regroupPatience = time.Second, 2 * time.Minute
@@ -43,17 +46,16 @@ func (s SpoolDisk) open(p *Pack, mode disk.Mode, until time.Time) (pacedFile, er
 	return pacedFile{f, s.Pacer, until}, err
 }
 
-func (s SpoolDisk) write(p *Pack, fill func(io.Writer) error) error {
+func (s SpoolDisk) write(p *Pack, content io.Reader) error {
 	f, err := s.open(p, disk.Create, time.Now().Add(packPatience))
 	if err != nil {
 		return err
 	}
-	var size counter
-	w := bufio.NewWriterSize(io.MultiWriter(s.Guard(io.NewOffsetWriter(f, 0)), &size), slice)
-	if err = cmp.Or(fill(w), w.Flush(), f.Close()); err != nil {
+	w := bufio.NewWriterSize(s.Guard(io.NewOffsetWriter(f, 0)), slice)
+	p.Size, err = w.ReadFrom(content)
+	if err = cmp.Or(err, w.Flush(), f.Close()); err != nil {
 		s.FS.RemoveAll(s.path(p))
 	}
-	p.Size = int64(size)
 	return err
 }
 
@@ -90,13 +92,17 @@ func (f pacedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// reader gives no more than a slice at a time, however much it is asked for.
+// reader gives no more than a slice at a time, however much it is asked for. What it has read is not read again for
+// minutes, and the tenants have a use for the memory.
 func (f pacedFile) reader(offset, size int64) io.Reader {
 	room := rooms.Get().(*room)
 	return &pieces{release: room.release, next: func(number uint64) ([]byte, bool, error) {
 		at := int64(number) * slice
 		piece := sized(&room.sealed, int(min(slice, size-at)))
 		n, err := f.ReadAt(piece, offset+at)
+		if size >= worthEvicting {
+			f.Evict(offset + at + int64(n))
+		}
 		return piece[:n], at+slice >= size, asRot(err)
 	}}
 }

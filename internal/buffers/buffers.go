@@ -31,14 +31,22 @@ var pools = make([]sync.Pool, len(sizes))
 
 // Clone is [bytes.Clone], into freed memory if there is any.
 func Clone(b []byte) []byte {
-	i, _ := slices.BinarySearch(sizes, len(b))
-	if len(b) < minSize || i == len(sizes) {
+	if len(b) < minSize || len(b) > maxSize {
 		return bytes.Clone(b)
 	}
-	if first, ok := pools[i].Get().(*byte); ok {
-		return append(unsafe.Slice(first, sizes[i])[:0], b...)
+	return append(Make(len(b)), b...)
+}
+
+// Make returns an empty slice with at least some capacity, in freed memory if there is any.
+func Make(capacity int) []byte {
+	i, _ := slices.BinarySearch(sizes, capacity)
+	if i == len(sizes) {
+		return make([]byte, 0, capacity)
 	}
-	return append(make([]byte, 0, sizes[i]), b...)
+	if first, ok := pools[i].Get().(*byte); ok {
+		return unsafe.Slice(first, sizes[i])[:0]
+	}
+	return make([]byte, 0, sizes[i])
 }
 
 // Reusable reports whether b's memory may come back from Clone, once its owner has freed it.

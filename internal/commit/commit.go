@@ -13,6 +13,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -50,7 +51,12 @@ type Run struct {
 
 	closed [][]byte
 	open   []byte
+	// own is the memory of those that it has copied into.
+	own [][]byte
 }
+
+// chunk is the most that a run sets aside for changes to come.
+const chunk = 32 << 10
 
 // NewRun returns a run with no changes yet.
 func NewRun(group uint64, name string, from Position) *Run {
@@ -69,7 +75,8 @@ func (r *Run) Add(c Change) {
 		need += size
 	}
 	if cap(r.open)-len(r.open) < need { // append would copy all that is there, again and again
-		r.closed, r.open = append(r.closed, r.open), make([]byte, 0, max(need, int(min(r.Size, 64<<10))))
+		r.closed, r.open = append(r.closed, r.open), buffers.Make(max(need, int(min(r.Size, chunk))))
+		r.own = append(r.own, r.open)
 	}
 	before := len(r.open)
 	for _, n := range [...]uint64{c.Term, c.Index, uint64(c.Time), uint64(size)} {
@@ -81,6 +88,14 @@ func (r *Run) Add(c Change) {
 	} else {
 		r.closed, r.open = append(append(r.closed, r.open, c.Delta), c.Rest...), nil
 	}
+}
+
+// Free gives up the changes, whose memory would be a third of a busy leader's garbage. No Reader may be used afterwards.
+func (r *Run) Free() {
+	for _, b := range r.own {
+		buffers.Free(b)
+	}
+	r.closed, r.open, r.own = nil, nil, nil
 }
 
 // Reader returns the run's encoding.

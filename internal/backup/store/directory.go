@@ -38,14 +38,28 @@ func (d directory) Put(ctx context.Context, key string, r io.Reader) error {
 	}
 	if err == nil { // two nodes may write the same object at once, each with other bytes
 		err = disk.Publish(fsys, key, path.Join(path.Dir(key), rand.Text()+unfinished), func(f disk.File) error {
-			_, err := io.Copy(io.NewOffsetWriter(f, 0), interruptible{ctx, r})
-			return err
+			return writeThrough(f, interruptible{ctx, r})
 		})
 	}
 	if err == nil { // or a power loss could take the directories that are new
 		err = disk.SyncDirs(fsys, path.Dir(key))
 	}
 	return d.explain(err)
+}
+
+// writeThrough leaves little of a file in the page cache, where it would take the place of the tenants' pages.
+func writeThrough(f disk.File, r io.Reader) error {
+	const worthEvicting = 64 << 10
+	for offset := int64(0); ; offset += partSize {
+		n, err := io.Copy(io.NewOffsetWriter(f, offset), io.LimitReader(r, partSize))
+		if err == nil && n >= worthEvicting {
+			err = f.WriteBack(offset, n)
+			f.Evict(offset + n)
+		}
+		if err != nil || n < partSize {
+			return err
+		}
+	}
 }
 
 func (d directory) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
