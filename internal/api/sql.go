@@ -81,7 +81,11 @@ func (s *Server) serveCall(
 	if r.ContentLength > admission.Small {
 		trust(r, true) // the leader is asked about the token before such a body is read
 	}
-	body, hold, p := s.controller.ReadBody(grant, r.Body, r.ContentLength)
+	var rest io.Reader = r.Body
+	if admission.IsOwnClient(r.Header) && r.Header["Expect"] != nil {
+		rest = admission.Unsent{Reader: r.Body}
+	}
+	body, hold, p := s.controller.ReadBody(grant, rest, r.ContentLength)
 	x := &admission.Exchange{Grant: grant, Kind: kind, Key: keyOf(r), Body: body, OwnClient: admission.IsOwnClient(r.Header)}
 	x.RequestID, x.Traced = r.Header.Get(admission.RequestIDHeader), r.Header.Get(admission.TraceHeader) != ""
 	x.Repeats = mayBeKeyedRepeat(r)
@@ -99,13 +103,16 @@ func (s *Server) serveCall(
 		if nodesTurn(r, name); len(body) > admission.Small {
 			body = bytes.Clone(body[:admission.Small]) // so that the hold covers the copy which a workaround sends in its place
 		}
+		defer x.Watch(r.Context())()
 		if response, client = s.tracker.Do(visit); r.Context().Err() != nil {
 			s.controller.Abandon(x, response)
 		}
-		clientsTurn(w, r, name)
+		if clientsTurn(w, r, name); response.Pause > 0 {
+			hold.Wasted()
+		}
 	case p.Code == admission.NotApplied.Code:
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(linger))
-		response = s.controller.Refuse(x, io.MultiReader(bytes.NewReader(body), r.Body))
+		response = s.controller.Refuse(x, rest)
 	default:
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(linger))
 		s.tracker.EndTransaction(grant, io.MultiReader(bytes.NewReader(body), r.Body))

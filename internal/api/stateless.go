@@ -47,7 +47,11 @@ func (s *Server) serveStateless(w http.ResponseWriter, r *http.Request, name str
 		return
 	}
 	nodesTurn(r, name)
+	defer x.Watch(r.Context())()
 	response := s.controller.Do(x)
+	if response.Pause > 0 {
+		hold.Wasted()
+	}
 	defer response.Hold.Release()
 	clientsTurn(w, r, name)
 	for name, value := range response.Headers {

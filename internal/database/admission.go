@@ -4,23 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/database/scheduler"
-)
-
-// The bounds of admission. A call that would pass one is refused at once with NotApplied. Package scheduler has those of time.
-const (
-	// Unanswered calls of one database, and their bodies. Its first call may be of any size.
-	maxCalls     = 2048
-	maxCallBytes = 64 << 20
-	// Once the node has this much in bodies, each database may have only its fair share.
-	maxNodeBytes   = 256 << 20
-	fairShareBytes = 256 << 10
-
-	// When databases wait this long for a turn, one that is open may add only its first.
-	maxLag = time.Second
-	// Calls wait in the rounds too, where no lag shows it. A node that is swamped there shares so many
-	// unanswered calls for each worker among its databases, and leaves each at least one.
-	swampedCalls = 512
+	"github.com/flotilla-db/flotilla/internal/database/stream"
+	"github.com/flotilla-db/flotilla/internal/overload"
 )
 
 // admit returns the tenant that will take the call, or else the refusal.
@@ -28,49 +13,42 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 	if m.closed {
 		return nil, Reply{Status: NotLeader}
 	}
-	t, timed := m.tenants[c.Group], !m.options.patient
-	inquires := c.Stage == Inquiring
-	if t == nil {
-		if !inquires && (timed && m.scheduler.Lag(nil, now) > maxLag || !c.System && m.residence.full(len(m.tenants))) {
-			return nil, m.shed()
-		}
-		t = m.open(c.Group, now)
-	}
-	if !c.System {
+	t := m.tenants[c.Group]
+	node, database := m.signs(t, now)
+	hasTransaction := t != nil && (t.inTransaction || len(t.snapshots.byTxn) > 0)
+	verdict := overload.Admit(node, database, overload.Call{
+		Bytes: int64(len(c.Body)), System: c.System, Returns: c.Stage != First,
+		Finishes: c.Stage == Inquiring || hasTransaction && c.Finishes(),
+	})
+	if m.scheduler.NoteVerdict(verdict, now); !c.System {
 		m.residence.usedAt = now
 	}
-	calls, size := t.calls.Load(), t.callBytes.Load()+int64(len(c.Body))
 	switch {
-	case (inquires || t.inTransaction && HasBaton(c.Body)) && calls < 2*maxCalls && size < 2*maxCallBytes:
-		// Finishing goes before beginning: only these can end a doubt, or the transaction that others wait for.
-	case timed && calls > 0 && m.scheduler.Lag(&t.slot, now) > maxLag:
-		return nil, m.shed()
-	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
+	case verdict == overload.RefuseForDatabase:
 		return nil, notApplied(databaseOverloaded)
-	case timed && m.scheduler.ShedsForCPU(&t.slot, now),
-		m.beyondShare(calls) && c.Stage == First && !c.System,
-		timed && m.scheduler.ShedsForDisk(&t.slot, now),
-		size > fairShareBytes && m.callBytes.Load() > maxNodeBytes:
-		return nil, m.shed()
+	case verdict == overload.RefuseForNode:
+		m.overloads++
+		return nil, notApplied(nodeOverloaded)
+	case t == nil:
+		t = m.open(c.Group, now)
 	}
 	return t, Reply{}
 }
 
-// beyondShare reports whether the node is swamped, and a database with so many unanswered calls has its share.
-func (m *Manager) beyondShare(calls int64) bool {
-	most := int64(swampedCalls * m.options.Workers)
-	return m.calls.Load() >= most && calls >= shareOf(most, int64(len(m.tenants))) && m.host.Swamped()
-}
-
-// shareOf divides calls among databases. Up to three times as many are shared if that fills their turns, since a
-// node that is refusing calls can least afford turns of a few.
-func shareOf(calls, databases int64) int64 {
-	return max(calls/databases, min(3*calls/databases, scheduler.FullTurn), 1)
-}
-
-func (m *Manager) shed() Reply {
-	m.overloads++
-	return notApplied(nodeOverloaded)
+// signs takes nil for a database that is not open.
+func (m *Manager) signs(t *tenant, now time.Duration) (n overload.Node, d overload.Database) {
+	n.Calls, n.Bytes, n.Swamped = m.calls.Load(), m.callBytes.Load(), m.host.Swamped()
+	n.Databases, n.Workers = int64(len(m.tenants)), int64(m.options.Workers)
+	var place *slot
+	if d.Open = t != nil; d.Open {
+		d.Calls, d.Bytes, place = t.calls.Load(), t.callBytes.Load(), &t.slot
+	} else {
+		n.NoRoomToOpen = m.residence.full(len(m.tenants))
+	}
+	if !m.options.patient {
+		m.scheduler.Signs(&n, &d, place, now)
+	}
+	return n, d
 }
 
 // Overloads counts the calls that were refused because the node, not their database, had too many.
@@ -80,15 +58,41 @@ func (m *Manager) Overloads() uint64 {
 	return m.overloads
 }
 
-// HasBaton guesses, without decoding it, whether a call continues a stream. The baton is one of two fields,
-// so unless the last is a string, it is near the start.
-func HasBaton(body []byte) bool {
+// HasBaton guesses, without decoding it, whether a call continues a stream.
+func HasBaton(body []byte) bool { return fromBaton(body) != nil }
+
+// fromBaton returns the body from there on, or nil. The baton is one of two fields, so unless the last is a string, it is near the start.
+func fromBaton(body []byte) []byte {
 	const start = 192
+	searched := body
 	if len(body) > start && !bytes.HasSuffix(bytes.TrimRight(body, "} \t\r\n"), []byte(`"`)) {
-		body = body[:start]
+		searched = body[:start]
 	}
-	_, rest, found := bytes.Cut(body, []byte(`baton"`)) // a quote first would match all along the way
-	return found && bytes.HasPrefix(bytes.TrimLeft(rest, ": \t\r\n"), []byte(`"`))
+	const field = `baton"` // a quote first would match all along the way
+	at := bytes.Index(searched, []byte(field))
+	if at < 0 {
+		return nil
+	}
+	rest, isText := bytes.CutPrefix(bytes.TrimLeft(body[at+len(field):], ": \t\r\n"), []byte(`"`))
+	if !isText {
+		return nil
+	}
+	return rest
+}
+
+// Finishes reports whether the call is a step of a transaction that is open, as far as its baton knows. Our own
+// clients have a baton outside transactions too.
+func (c *Call) Finishes() bool {
+	rest := fromBaton(c.Body)
+	if rest == nil {
+		return false
+	}
+	baton, _, whole := bytes.Cut(rest[:min(len(rest), maxLoneCommit)], []byte(`"`))
+	if !whole {
+		return true // it has much stored SQL, and may be anything
+	}
+	s := stream.Peek(baton)
+	return s.Step.Txn != 0 && !s.NeedsSnapshot // which holds nothing yet
 }
 
 func (m *Manager) open(group uint64, now time.Duration) *tenant {

@@ -71,8 +71,7 @@ func (b *bulkAccount) yielding() bool { return b.t.queue.Len() > 0 && b.t.queue.
 
 // mayGetStuck reports whether a call is a read that should not begin on the writer.
 func (b *bulkAccount) mayGetStuck(x *executor, j *job) bool {
-	return j.arrived < b.stuckUntil && !j.needsWriter && !j.System && !x.seemsToBegin() &&
-		(j.ReadOnly || !x.seemsToWrite())
+	return j.arrived < b.stuckUntil && x.seemsOnlyToRead(j)
 }
 
 // throttle says whether it is the turn of a call that seems to write.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/overload"
 )
 
 const (
@@ -90,8 +91,8 @@ func TestSmallCallsPassBulkWork(t *testing.T) {
 			m, now := h.m, h.m.now()
 			m.options.patient = false
 			m.schedule(m.tenants[1], now)
-			more, _ := m.admit(&Call{Group: 1}, now+2*maxLag)
-			if small, _ := m.admit(&Call{Group: 2}, now+2*maxLag); more != nil || small == nil {
+			more, _ := m.admit(&Call{Group: 1}, now+2*overload.MaxLag)
+			if small, _ := m.admit(&Call{Group: 2}, now+2*overload.MaxLag); more != nil || small == nil {
 				t.Errorf("more bulk work is admitted: %v; a small call: %v", more != nil, small != nil)
 			}
 			return true

@@ -1,6 +1,8 @@
 package database
 
 import (
+	"sync/atomic"
+
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -61,7 +63,9 @@ type Call struct {
 	Origin Origin
 	// Repeats says that it has a key, and that its runtime may have sent it before, unknown to the application. It does not travel between nodes.
 	Repeats bool
-	barred  bool // see [Bar]
+	// Gone, unless it is nil, is set once nobody waits for the reply. It does not travel between nodes: see gone.go.
+	Gone   *atomic.Bool
+	barred bool // see [Bar]
 }
 
 // An Origin is the node that has sent an attempt at a call here, which may be this one, and its number for that.

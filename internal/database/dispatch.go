@@ -8,7 +8,7 @@ import (
 // dispatch takes a call through these steps, in order. Each returns true if it has dealt with the call: has answered it,
 // held it for the turn's commit, or put it in a line from which it will be dispatched again.
 func (t *tenant) dispatch(x *executor, j *job) {
-	if t.checkToken(j) || t.checkTicket(j) || t.load(x, j) || t.sharing.prepare(x, j) {
+	if t.dropUnwanted(j) || t.checkToken(j) || t.checkTicket(j) || t.load(x, j) || t.sharing.prepare(x, j) {
 		return
 	}
 	if t.refuseStock(x, j) || t.continueTransaction(x, j) || t.settleAttempts(j) {
@@ -132,6 +132,7 @@ func (t *tenant) place(x *executor, j *job, writeRefusal error) {
 	switch locked := t.txn != nil; {
 	case locked && x.needsLock(j):
 		t.waiting.push(j, x.pipeline.Closes())
+	case t.placeKnownRead(x, j):
 	case locked:
 		t.divert(j)
 	case j.unrecorded != nil:

@@ -1,7 +1,6 @@
 package database
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -55,7 +54,7 @@ func shortage(err error) (Reply, bool) {
 		return notApplied(noTempSpace), true
 	case err == errStarved:
 		return notApplied(noTime), true
-	case err == errSuspended:
+	case err == errSuspended, err == errCallerGone:
 		return notApplied(err.Error()), true
 	}
 	return tokenRefusal(err)
@@ -118,6 +117,7 @@ func BriefFailure(c Call, requests int, code, message string) ([]byte, *hrana.Om
 }
 
 func failAll(c Call, rest *hrana.Omitted, requests int, code, message string) (response []byte) {
+	c.Body = hrana.WithoutLongValues(c.Body)
 	p := pipelines.Get().(*hrana.Pipeline)
 	defer pipelines.Put(p)
 	err := p.Glance(func() error {
@@ -212,20 +212,6 @@ func (c *Call) OnlyCommits() bool {
 		slices.Equal(slices.Collect(s.Verbs(p)), []sqlite.Verb{sqlite.Commit})
 }
 
-// Finishes reports whether the call is a step of a transaction that is open, as far as its baton knows.
-func (c *Call) Finishes() bool {
-	if !HasBaton(c.Body) {
-		return false
-	}
-	start := c.Body[:min(len(c.Body), maxLoneCommit)]
-	baton := hrana.FindBaton(bytes.NewReader(start), len(start))
-	if len(baton) == 0 {
-		return len(start) < len(c.Body) // it may come late in a large call
-	}
-	s := stream.Peek(baton)
-	return s.Step.Txn != 0 && !s.NeedsSnapshot // which holds nothing yet
-}
-
 // Undoing returns a call that rolls back the transaction which a call has begun and left open, if its response shows one.
 func (c *Call) Undoing(response []byte) (undo Call, begun bool) {
 	baton := hrana.BatonOf(response, c.Kind == Cursor)
@@ -234,5 +220,6 @@ func (c *Call) Undoing(response []byte) (undo Call, begun bool) {
 	}
 	undo = *c
 	undo.Kind, undo.Key, undo.Body = PipelineV3, "", hrana.CloseCall(baton)
+	undo.Gone = nil
 	return undo, true
 }

@@ -2,6 +2,8 @@ package database
 
 import (
 	"errors"
+	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -87,7 +89,22 @@ const (
 	nodeOverloaded     = "the node is overloaded; retry after a pause"
 	writesOverloaded   = "the node is overloaded with writes; retry after a pause"
 	databaseOverloaded = "the database has too many calls waiting; retry after a pause"
+	tooManyReads       = "the node has more long reads than it can serve soon; retry after a pause"
 )
+
+// Pause returns how long a client should wait before it repeats a call that was refused for overload, and otherwise zero.
+// It goes by the message, which is all that travels between nodes.
+func (r *Reply) Pause() time.Duration {
+	switch {
+	case r.Status != NotApplied || !strings.HasSuffix(r.Message, afterAPause):
+		return 0
+	case r.Message == tooManyReads:
+		return time.Second
+	}
+	return 100 * time.Millisecond
+}
+
+const afterAPause = "; retry after a pause"
 
 // Crowded reports whether the call was refused unread, because its database had too many others waiting.
 func (r *Reply) Crowded() bool {

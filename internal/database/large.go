@@ -10,6 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/database/keys"
 	"github.com/flotilla-db/flotilla/internal/database/staged"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/overload"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -162,7 +163,7 @@ func (l *large) commit(x *executor, j *job, response []byte) {
 }
 
 // A staged unit's keys are found from its last row. A call records two at most, and a turn has up to twice maxCalls.
-const _ uint = keys.MaxUnitRows - 4*maxCalls
+const _ uint = keys.MaxUnitRows - 4*overload.MaxCalls
 
 // dateKeys adds the row that dates the keys of a staged unit, if that is due. It comes after the turn's commit. The node
 // admitted it with the staged write.

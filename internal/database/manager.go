@@ -258,7 +258,7 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 	}
 	m.scheduler.Enqueue(&t.slot, j, scheduler.Arrival{Overlaps: t.calls.Load() > 1, InTransaction: t.inTransaction})
 	t.considerOvertaking(now)
-	if t.inTransaction && HasBaton(c.Body) {
+	if t.inTransaction && c.Finishes() {
 		m.host.Hurry()
 	}
 	m.mu.Unlock()

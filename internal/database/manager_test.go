@@ -8,6 +8,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/overload"
 )
 
 func TestRefusalsOfTheHost(t *testing.T) {
@@ -81,9 +82,9 @@ func TestOnlyTheFlooderIsRefused(t *testing.T) {
 	holder, flooder := h.client(), h.client()
 	holder.expect("ok", "BEGIN")
 	var replies []<-chan Reply
-	for i := range maxCalls {
+	for i := range overload.MaxCalls {
 		replies = append(replies, flooder.send("UPDATE t SET a = a + 1"))
-		if i%64 == 0 || i == maxCalls-1 {
+		if i%64 == 0 || i == overload.MaxCalls-1 {
 			h.awaitWriters(i + 1)
 		}
 	}

@@ -35,6 +35,8 @@ type reader struct {
 	kept     int64 // see keepBetween
 	// checksKey says that no turn has looked its call's key up.
 	checksKey bool
+	// hadPlace says that its transaction has had a long read, so that it goes before new ones.
+	hadPlace bool
 
 	// These are for a transaction that may yet write: see deferred.go.
 	first      stream.Step // its first, if the reader's call is to begin it
@@ -131,8 +133,7 @@ func (r *reader) serve(x *executor, j *job) {
 		j.needsWriter, j.arrived = true, t.m.now()
 		t.requeue(j)
 	case err == scheduler.ErrTooManyReads:
-		t.m.metrics.readsRefused.Inc()
-		t.answer(j, notApplied(err.Error()+"; retry after a pause"))
+		t.refuseRead(j)
 	case short:
 		t.answer(j, refused)
 	case errors.Is(err, pages.ErrTooOld):
@@ -175,7 +176,11 @@ func (r *reader) runInTurn(x *executor, j *job) (response []byte, txn *transacti
 		defer r.snapshot.ForQuery(nil)()
 		return r.run(x, j, nil)
 	}
-	read := scheduler.Read{Group: r.t.group, Late: j.Stage == Late, OnLong: r.unlock, Charge: r.charge}
+	read := scheduler.Read{Arrival: j.asRead(), OnLong: r.unlock, Charge: r.charge}
+	read.HoldsLock, read.Continues = r.holdsLock(), r.hadPlace
+	if r.txn == nil || !r.txn.readOnly { // which outlives a call that its client gives up
+		read.Unwanted = j.unwanted
+	}
 	if first := r.first; r.txn == nil { // so it needs nothing of its connection
 		read.Restart = func() {
 			r.disconnect()
@@ -191,6 +196,7 @@ func (r *reader) runInTurn(x *executor, j *job) (response []byte, txn *transacti
 		response, txn, err = r.run(x, j, p)
 		return err
 	})
+	r.hadPlace = p.HadPlace()
 	return response, txn, err
 }
 

@@ -3,6 +3,8 @@ package database
 import (
 	"testing"
 	"testing/synctest"
+
+	"github.com/flotilla-db/flotilla/internal/overload"
 )
 
 type swampedHost struct{ *fakeHost }
@@ -11,8 +13,8 @@ func (swampedHost) Swamped() bool { return true }
 
 // No call waits for its turn here. They all wait for the rounds to commit them.
 func TestASwampedNodeRefusesAllButEachDatabasesShare(t *testing.T) {
-	const databases, each = 8, 2 * swampedCalls / 8
-	for swamped, want := range map[bool]int{false: 0, true: swampedCalls} {
+	const databases, each = 8, 2 * overload.SwampedCalls / 8
+	for swamped, want := range map[bool]int{false: 0, true: overload.SwampedCalls} {
 		synctest.Test(t, func(t *testing.T) {
 			h := newFake(t, Options{})
 			if swamped {
@@ -39,13 +41,5 @@ func TestASwampedNodeRefusesAllButEachDatabasesShare(t *testing.T) {
 			}
 			h.set(func() { h.paused = false })
 		})
-	}
-}
-
-func TestADatabasesShareFillsItsTurnsUnlessThereAreMany(t *testing.T) {
-	for databases, want := range map[int64]int64{1: 512, 8: 64, 80: 16, 400: 3, 1200: 1, 6000: 1} {
-		if got := shareOf(512, databases); got != want {
-			t.Errorf("each of %d may have %d calls, want %d", databases, got, want)
-		}
 	}
 }

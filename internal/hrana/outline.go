@@ -27,7 +27,7 @@ func anyCall(sql string) string {
 //
 // continues says whether the call has a baton. The outline is nil if not, or if that is too long.
 func Outline(body io.Reader, limit int) (outline []byte, requests int, continues bool) {
-	o := outliner{r: bufio.NewReader(body), limit: limit}
+	o := outliner{r: bufio.NewReaderSize(body, 64<<10), limit: limit}
 	whole := o.scan()
 	switch {
 	case o.baton == nil:
@@ -83,8 +83,13 @@ func (o *outliner) scan() bool {
 			o.emit(token, argsAt)
 			continue
 		case '"':
+			if argsAt != 0 {
+				text, key = text[:0], key[:0]
+				o.skipString()
+				continue
+			}
 			var fits, suspect bool
-			if text, fits, suspect = o.readString(text[:0]); suspect && argsAt == 0 && !isBaton {
+			if text, fits, suspect = o.readString(text[:0]); suspect && !isBaton {
 				o.suspects++
 			}
 			if isBaton {
@@ -128,6 +133,62 @@ func (o *outliner) scan() bool {
 func (o *outliner) emit(token []byte, argsAt int) {
 	if argsAt == 0 && len(o.out) <= o.limit {
 		o.out = append(o.out, token...)
+	}
+}
+
+// skipString passes one whose opening quote has been read, at the speed of memory. The next read repeats an error.
+func (o *outliner) skipString() {
+	for escaped := false; ; {
+		piece, err := o.r.ReadSlice('"')
+		if err == bufio.ErrBufferFull {
+			escaped = endsInEscape(piece, escaped)
+		} else if err != nil || !endsInEscape(piece[:len(piece)-1], escaped) {
+			return
+		} else {
+			escaped = false
+		}
+	}
+}
+
+// endsInEscape reports whether the byte after a piece of a string is escaped, given whether its first is.
+func endsInEscape(piece []byte, first bool) bool {
+	backslashes := len(piece) - len(bytes.TrimRight(piece, `\`))
+	return (backslashes%2 == 1) != (first && backslashes == len(piece))
+}
+
+// WithoutLongValues returns a call that can be refused in place of another, and is quick to decode: its long
+// arguments are empty. It must never be run.
+func WithoutLongValues(body []byte) []byte {
+	if len(body) <= 16*maxOutlined {
+		return body
+	}
+	var out, key []byte
+	for rest := body; ; {
+		between, text, found := bytes.Cut(rest, []byte(`"`))
+		end := stringEnd(text)
+		if !found || end < 0 {
+			if out == nil {
+				return body
+			}
+			return append(out, body...)
+		}
+		isValue := string(bytes.TrimSpace(between)) == ":" && (string(key) == "value" || string(key) == "base64")
+		if key, rest = text[:end], text[end+1:]; isValue && end > maxOutlined {
+			out, body = append(out, body[:len(body)-len(text)]...), text[end:]
+		}
+	}
+}
+
+// stringEnd finds the closing quote of a string whose opening one has been cut off, or returns -1.
+func stringEnd(text []byte) int {
+	for from := 0; ; {
+		i := bytes.IndexByte(text[from:], '"')
+		if i < 0 {
+			return -1
+		} else if !endsInEscape(text[from:from+i], false) {
+			return from + i
+		}
+		from += i + 1
 	}
 }
 

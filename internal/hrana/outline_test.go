@@ -48,3 +48,25 @@ func TestAnOutlineKeepsTheBatonAndWhatMayEndATransaction(t *testing.T) {
 		t.Error("the call that stands for any is malformed")
 	}
 }
+
+func TestARefusalNeedsNoLongValue(t *testing.T) {
+	call := func(text, blob string) string {
+		return `{"requests":[{"type":"execute","stmt":{"sql":"SELECT \"value\":\"` + strings.Repeat("x", 2*maxOutlined) + `",` +
+			`"args":[{"type":"text","value" : "` + text + `"},{"type":"blob","base64":"` + blob + `"},{"type":"text","value":"short\\"}]}}]}`
+	}
+	// The second falls on the edges of the outliner's buffer in every way.
+	for _, text := range []string{strings.Repeat(`\\`, 1<<16), strings.Repeat(`abc\"\\\"`, 1<<17)} {
+		whole := call(text, strings.Repeat("AAAA", maxOutlined))
+		if got := WithoutLongValues([]byte(whole)); string(got) != call("", "") {
+			t.Errorf("got %.100s...", got[min(len(got), 2*maxOutlined):])
+		}
+		if cut := whole[:len(whole)/2]; string(WithoutLongValues([]byte(cut))) != cut {
+			t.Error("a call that is cut short has changed")
+		}
+		for _, pad := range []string{"", " "} {
+			if got, _, _ := Outline(strings.NewReader(pad+`{"baton":"b",`+whole[1:]), 1<<12); !strings.HasSuffix(string(got), `"args":[]}}]}`) {
+				t.Errorf("its outline is %.100s", got)
+			}
+		}
+	}
+}

@@ -423,6 +423,8 @@ func (r *Router) expire(c *call, now time.Duration) bool {
 		r.refuse(c, "this node is shutting down")
 	case c.final:
 		r.refuse(c, "an operator cancelled the call")
+	case c.IsGone() && !c.doubt && !c.Finishes():
+		r.refuse(c, "the client had hung up")
 	case !r.hasTime(c, now):
 		if c.why == noLeader {
 			c.place.stranding.note(noLeader, now)

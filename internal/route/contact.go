@@ -3,9 +3,11 @@ package route
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/logging"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
@@ -50,15 +52,15 @@ type contact struct {
 	ignoredPoll time.Duration    // when it last left one unanswered
 	via         *contact         // a node that could reach it when we could not
 
-	serving map[uint64]struct{} // its calls that are running here
-	seen    time.Duration       // when we last answered it, after which it may send calls
-	mayCall bool                // we are closing, and it has not yet agreed to stop calling
+	serving map[uint64]*atomic.Bool // its calls that are running here, with their [database.Call.Gone]
+	seen    time.Duration           // when we last answered it, after which it may send calls
+	mayCall bool                    // we are closing, and it has not yet agreed to stop calling
 }
 
 func (r *Router) contact(node string) *contact {
 	p := r.contacts[node]
 	if p == nil {
-		p = &contact{name: node, pending: map[uint64]*call{}, serving: map[uint64]struct{}{}}
+		p = &contact{name: node, pending: map[uint64]*call{}, serving: map[uint64]*atomic.Bool{}}
 		r.contacts[node] = p
 	}
 	return p
@@ -122,7 +124,7 @@ func (r *Router) forward(c *call, p *contact, now time.Duration) bool {
 		return false
 	}
 	r.metrics.forwarded.Inc()
-	if database.HasBaton(c.Body) {
+	if c.Finishes() {
 		r.host.Hurry() // it may hold its database's write lock
 	}
 	c.attempt = database.Origin{Node: p.name, Attempt: m.id}
@@ -152,7 +154,11 @@ func (r *Router) tellOn(ch transport.Channel, p *contact, m noteMessage) bool {
 func (r *Router) inquire(p *contact, now time.Duration) {
 	m := noteMessage{kind: kindInquiry, stamp: now}
 	bulk := noteMessage{kind: kindBulkInquiry, stamp: now}
+	gone := noteMessage{kind: kindGone}
 	for id, c := range p.pending {
+		if c.IsGone() && len(gone.ids) < maxInquiry {
+			gone.ids = append(gone.ids, id)
+		}
 		switch {
 		case now-c.sent < inquireAfter || len(m.ids)+len(bulk.ids) == maxInquiry:
 		case c.bulk:
@@ -160,6 +166,9 @@ func (r *Router) inquire(p *contact, now time.Duration) {
 		default:
 			m.ids = append(m.ids, id)
 		}
+	}
+	if len(gone.ids) > 0 && r.allows != nil && r.allows(format.Fifth) {
+		r.tell(p, gone)
 	}
 	if len(bulk.ids) > 0 {
 		r.tellOn(transport.Bulk, p, bulk)

@@ -41,7 +41,7 @@ func (r *Router) refuseCrowded(c *call, now time.Duration) bool {
 	if c.crowd != nil {
 		return false
 	}
-	if full := now < w.until && w.calls >= w.most; full && !c.System && !database.HasBaton(c.Body) {
+	if full := now < w.until && w.calls >= w.most; full && !c.System && !c.Finishes() {
 		r.refuse(c, w.why)
 		return true
 	}

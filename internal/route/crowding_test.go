@@ -47,7 +47,10 @@ func TestWhatALeaderWouldRefuseIsNotSentToIt(t *testing.T) {
 			if o, reached := reaches("db", keyed); reached || o.is(database.NotApplied).Message != overloaded {
 				t.Errorf("at %s, one more call was sent, or refused for another reason", at)
 			}
-			step := database.Call{Body: []byte(`{"baton":"b"}`)}
+			if o, reached := reaches("db", stepOf(0)); reached || o.is(database.NotApplied).Message != overloaded {
+				t.Errorf("at %s, a call outside a transaction passed for a step of one", at)
+			}
+			step := stepOf(7)
 			own := database.Call{Body: []byte("own"), System: true}
 			for _, c := range []database.Call{step, own} {
 				w.submit(at, "db", c).is(database.OK)

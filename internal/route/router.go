@@ -29,6 +29,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
@@ -98,8 +99,10 @@ type Options struct {
 	KeyLifetime time.Duration
 	// Connections is how many clients can have to this node. Zero is any number.
 	Connections int
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// Allows reports whether the cluster has a version. Nil is for one that has none beyond the first.
+	Allows     func(format.Version) bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // A Router is safe for concurrent use.
@@ -108,6 +111,7 @@ type Router struct {
 	host        Host
 	databases   Databases
 	transport   Transport
+	allows      func(format.Version) bool
 	log         *slog.Logger
 	complaint   sync.Once
 	metrics     metrics
@@ -162,6 +166,7 @@ func New(o Options) *Router {
 		host:        o.Host,
 		databases:   o.Databases,
 		transport:   o.Transport,
+		allows:      o.Allows,
 		log:         cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		epoch:       time.Now().Add(-time.Hour), // so that the zero time is long ago
 		keyTrust:    cmp.Or(o.KeyLifetime, time.Minute) / 2,

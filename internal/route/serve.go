@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
@@ -57,7 +58,8 @@ func (r *Router) serve(from string, m callMessage) {
 	m.adoptClock()
 	r.mu.Lock()
 	p, id, group, body := r.contact(from), m.id, m.call.Group, m.call.Body
-	p.serving[id], m.call.Origin = struct{}{}, database.Origin{Node: from, Attempt: id}
+	m.call.Gone, m.call.Origin = new(atomic.Bool), database.Origin{Node: from, Attempt: id}
+	p.serving[id] = m.call.Gone
 	loan, lent := borrowFor(&m.call)
 	done := func(reply database.Reply) {
 		if loan > 0 {
@@ -143,6 +145,12 @@ func (r *Router) noted(p *contact, m noteMessage, now time.Duration) {
 		}
 	case kindReport, kindBulkReport:
 		r.reported(p, m, now)
+	case kindGone:
+		for _, id := range m.ids {
+			if gone := p.serving[id]; gone != nil {
+				gone.Store(true)
+			}
+		}
 	case kindMoved:
 		for _, id := range m.ids {
 			if c := p.pending[id]; c != nil {

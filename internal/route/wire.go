@@ -36,6 +36,7 @@ const (
 	kindBulkReport
 	kindPoll // from format.Fourth on, as is its answer: see poll.go
 	kindAnswer
+	kindGone // nobody waits for these calls any more; from format.Fifth on
 )
 
 // A call or a reply with a larger body than this goes on Bulk, where small ones do not wait for it.
@@ -281,7 +282,7 @@ func (d *decoder) answer() (a answer) {
 
 func (d *decoder) note(kind byte) noteMessage {
 	m := noteMessage{kind: kind, stamp: time.Duration(d.u64())}
-	d.require(kindInquiry <= kind && kind <= kindBulkReport)
+	d.require(kindInquiry <= kind && kind <= kindBulkReport || kind == kindGone)
 	for d.ok && len(d.rest) > 0 {
 		m.ids = append(m.ids, d.u64())
 	}

@@ -135,6 +135,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [late-pace.md](late-pace.md): a pace that waits later and less, and a busy node that took itself for idle.
 - [even-checkpoints.md](even-checkpoints.md): a share of the CPU for the work on files.
 - [cold-starts.md](cold-starts.md): the full rate meets sleeping databases, and the disk's limit on that.
+- [one-admission.md](one-admission.md): the one function that admits a call, and what a node may spend on refusing.
 - [overload.md](overload.md): what a refusal costs, and why a quicker one gets less done.
 - [rounds.md](rounds.md): pacing by the spare CPU, quick transactions, several workers, and no single loop.
 - [open-databases.md](open-databases.md): thousands of active databases, bounded by memory.

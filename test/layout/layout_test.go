@@ -39,6 +39,7 @@ var layers = []string{
 	"multiraft",
 	"replica",
 	"multiraft/...",
+	"overload",
 	"commit",
 	"hrana",
 	"sqlite",

@@ -23,14 +23,14 @@ func (a *Account) Take(grant Grant, size int64) (Hold, *Problem) {
 	for {
 		ownFreed := a.own.try(grant.Database, size, 0)
 		if ownFreed == nil {
-			return Hold{&a.own, grant.Database, size}, nil
+			return Hold{budget: &a.own, database: grant.Database, size: size}, nil
 		}
 		if p := a.controller.confirm(grant); p != nil {
 			return Hold{}, p
 		}
 		sharedFreed := a.controller.sockets.try(grant.Database, size, 0)
 		if sharedFreed == nil {
-			return Hold{&a.controller.sockets, grant.Database, size}, nil
+			return Hold{budget: &a.controller.sockets, database: grant.Database, size: size}, nil
 		}
 		if timeout == nil {
 			timeout = time.After(patience)

@@ -13,6 +13,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,6 +23,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/logging"
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/memory"
 )
 
@@ -80,6 +82,7 @@ type Controller struct {
 	buffers   budget // for reading those
 	sockets   budget // for what sockets hold beyond their allowances
 	confirmed confirmations
+	intake    intake
 }
 
 // New makes a Controller.
@@ -100,7 +103,7 @@ func New(o Options) *Controller {
 		rows:    newBudget(limit/4, limit/4, node),
 		sockets: newBudget(limit, limit/3, node),
 	}
-	g.buffers.books = true
+	g.buffers.books, g.intake.cpus = true, max(machine.CPUs(), 1)
 	if g.Secure() {
 		g.revocations = o.Cluster.KnownRevocations()
 	}
@@ -122,6 +125,8 @@ type Exchange struct {
 	// RequestID and Traced are from a [RequestIDHeader] and a [TraceHeader].
 	RequestID string
 	Traced    bool
+	// Gone is [database.Call.Gone]. See [GivesUpAfter].
+	Gone *atomic.Bool
 
 	start    time.Time
 	act      *Act // if it is audited
@@ -136,6 +141,8 @@ type Response struct {
 	Hold    Hold     // to be released once Body is written
 	// RequestID and Timing are for the headers [RequestIDHeader] and [TimingHeader], unless they are empty.
 	RequestID, Timing string
+	// Pause is for the [WaitHeader], unless it is zero.
+	Pause time.Duration
 	// Omitted is what Body lacks if there was no room for a Hold. Body may still have the call's baton, of any size, so
 	// the hold on the call must last instead.
 	Omitted *hrana.Omitted
@@ -192,7 +199,7 @@ func (g *Controller) call(x *Exchange) database.Call {
 	c := database.Call{
 		Kind: x.Kind, Body: x.Body, Key: x.Key,
 		ReadOnly: x.Grant.readOnly, Epoch: x.Grant.epoch, Token: x.Grant.token,
-		Service: x.Grant.service, NoDDL: x.Grant.noDDL, Repeats: x.Repeats,
+		Service: x.Grant.service, NoDDL: x.Grant.noDDL, Repeats: x.Repeats, Gone: x.Gone,
 	}
 	if g.cluster.Allows(format.Fourth) { // until then it is plain Hrana, as at an older leader
 		c.OwnClient, c.Actor = x.OwnClient, x.Grant.subject
@@ -223,7 +230,9 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 		outcome, r.Body = answered, reply.Body
 	case database.NotApplied:
 		message := cmp.Or(reply.Message, "nothing was changed; retry shortly")
-		outcome = notApplied
+		if outcome, r.Pause = notApplied, reply.Pause(); r.Pause > 0 && len(x.Body) > large {
+			r.Pause = largePause
+		}
 		g.fail(&r, x, reply.RefusalCode(), message)
 	case database.NoGroup:
 		r.Problem = NotFound.Because(

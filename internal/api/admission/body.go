@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -27,16 +28,56 @@ func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hol
 	if size > g.maxBody {
 		return nil, Hold{}, g.tooLarge()
 	}
-	hold, p := g.Reserve(grant, size)
+	start, pass, p := g.takeIn(grant, r, size)
 	if p != nil {
-		return nil, Hold{}, p
+		return start, Hold{}, p
+	}
+	hold, p := g.Reserve(grant, size)
+	if hold.pass = pass; p != nil {
+		hold.Release()
+		return start, Hold{}, p
 	}
 	body := make([]byte, size)
-	if n, err := io.ReadFull(r, body); err != nil {
+	if n, err := io.ReadFull(r, body[copy(body, start):]); err != nil {
 		hold.Release()
-		return startOf(body[:n]), Hold{}, unreadable(err)
+		return startOf(body[:len(start)+n]), Hold{}, unreadable(err)
 	}
+	pass.arrived(size)
 	return body, hold, nil
+}
+
+// Unsent is a body that its client sends only once it is read, and that is no step of a transaction.
+type Unsent struct{ io.Reader }
+
+func isUnsent(r io.Reader) bool {
+	_, is := r.(Unsent)
+	return is
+}
+
+// takeIn waits for a large body's turn, and reads only as much as shows whether it is a step of a transaction.
+func (g *Controller) takeIn(grant Grant, r io.Reader, size int64) (start []byte, _ *pass, _ *Problem) {
+	if size <= large {
+		return nil, nil, nil
+	}
+	if p := g.confirm(grant); p != nil {
+		return nil, nil, p
+	}
+	sent := int64(large) // what its connection costs
+	if !isUnsent(r) {
+		start, sent = make([]byte, Small), size
+		if n, err := io.ReadFull(r, start); err != nil {
+			return start[:n], nil, unreadable(err)
+		}
+	}
+	finishes := (&database.Call{Body: start}).Finishes()
+	pass := g.intake.enter(grant.Database, size, finishes)
+	if pass == nil && g.intake.holdBack(sent) {
+		pass = g.intake.enter(grant.Database, size, finishes)
+	}
+	if pass == nil {
+		return start, nil, noRoom()
+	}
+	return start, pass, nil
 }
 
 // maxStep is the most that a body of unknown size is charged ahead of its bytes.
@@ -60,6 +101,11 @@ func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Probl
 	parts, hold, wait := [][]byte{start}, Hold{budget: &g.bodies, database: grant.Database}, patience
 	for err == nil && size <= g.maxBody {
 		next := min(size+min(size, maxStep), g.maxBody)
+		if size > large && hold.pass == nil { // it waits like a step of a transaction, since a refusal would end its socket
+			if hold.pass = g.intake.enter(grant.Database, maxStep, true); hold.pass == nil {
+				return slices.Concat(parts...), hold, noRoom()
+			}
+		}
 		if !hold.grow(next-hold.size, g.maxBody-next, &wait) {
 			return slices.Concat(parts...), hold, noRoom()
 		}
@@ -78,6 +124,7 @@ func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Probl
 		return startOf(start), Hold{}, unreadable(err)
 	}
 	hold.Shrink(size)
+	hold.pass.arrived(size)
 	return slices.Concat(parts...), hold, nil
 }
 
@@ -110,20 +157,26 @@ func (g *Controller) Reserve(grant Grant, size int64) (Hold, *Problem) {
 	return hold, nil
 }
 
-// Refuse answers a call for which ReadBody has found no room. One that continues a stream
+// Refuse answers a call for which ReadBody has found no room, given the start of its body in x and the rest. One that continues a stream
 // is refused like any other, since clients may leave their transaction after an HTTP error, and
 // since an earlier attempt may have committed it.
 func (g *Controller) Refuse(x *Exchange, body io.Reader) Response {
-	outline, requests, continues := hrana.Outline(io.LimitReader(body, g.maxBody), Small)
+	// Our own clients put their baton first, and outside a transaction they take an HTTP error like any refusal.
+	if x.OwnClient && !stream.InTransaction(hrana.FindBaton(bytes.NewReader(x.Body), Small)) && (len(x.Body) >= Small || isUnsent(body)) {
+		return Response{Problem: noRoom(), Pause: largePause}
+	}
+	outline, requests, continues := hrana.Outline(io.LimitReader(io.MultiReader(bytes.NewReader(x.Body), body), g.maxBody), Small)
 	switch {
 	case !continues:
-		return Response{Problem: noRoom()}
+		return Response{Problem: noRoom(), Pause: largePause}
 	case outline == nil:
 		return Response{Problem: OutcomeUnknown.Because(
 			"cannot tell now whether the transaction has committed; ask again: %s", crowded)}
 	}
 	x.Body, x.outlined, x.start = outline, requests, time.Now()
-	return g.Answer(x, database.Reply{Status: database.NotApplied, Message: crowded})
+	r := g.Answer(x, database.Reply{Status: database.NotApplied, Message: crowded})
+	r.Pause = largePause
+	return r
 }
 
 // AnswerUnsent answers a call that was not submitted with a response that was made here.

@@ -38,6 +38,7 @@ type Hold struct {
 	budget   *budget
 	database string
 	size     int64
+	pass     *pass // of a large body
 }
 
 // take waits up to patience for room.
@@ -126,7 +127,14 @@ func (b *budget) used() float64 {
 }
 
 // Release gives the part back. Releasing again does nothing.
-func (h *Hold) Release() { h.Shrink(0) }
+func (h *Hold) Release() {
+	h.pass.leave()
+	h.Shrink(0)
+}
+
+// Wasted comes before Release, if the body was read only to be refused for overload. It keeps its room in the intake for a
+// while, or the node would do nothing but read.
+func (h *Hold) Wasted() { h.pass = nil }
 
 // Shrink gives back all but size.
 func (h *Hold) Shrink(size int64) {

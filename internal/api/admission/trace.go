@@ -19,6 +19,8 @@ const (
 	// TraceHeader, with any value, has a call logged, and its answer given a TimingHeader.
 	TraceHeader  = "Flotilla-Trace"
 	TimingHeader = "Server-Timing"
+	// WaitHeader comes with a refusal for overload, and with no other. It has the milliseconds to wait before a repeat.
+	WaitHeader = "Flotilla-Wait"
 )
 
 const (
@@ -37,6 +39,9 @@ func (r *Response) Headers(yield func(name, value string) bool) {
 		if h[1] != "" && !yield(h[0], h[1]) {
 			return
 		}
+	}
+	if r.Pause > 0 {
+		yield(WaitHeader, strconv.FormatInt(r.Pause.Milliseconds(), 10))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -71,6 +72,9 @@ type conn struct {
 	unsent   []byte         // of the response's body
 	unmade   io.Reader      // what follows that, if the response has omitted some results
 	hold     admission.Hold
+	// hungUp says that the client's close has been seen, and gone that it came too late to be half a close.
+	hungUp bool
+	gone   atomic.Bool
 }
 
 // resume goes on with a connection that was posted.
@@ -113,6 +117,10 @@ func (c *conn) resume(l *loop) error {
 
 // advance does what the socket allows without waiting.
 func (c *conn) advance(l *loop) error {
+	if c.socket.HungUp() && !c.hungUp {
+		c.hungUp = true
+		c.gone.Store(c.state == calling && l.now.Sub(c.began) >= admission.GivesUpAfter)
+	}
 	if c.state == writing {
 		if err := c.write(l); err != nil {
 			return err
@@ -165,7 +173,7 @@ func (c *conn) read(l *loop) error {
 func (c *conn) call(l *loop, r request) {
 	g := l.fastPath.o.Controller
 	c.state, c.last = calling, r.close
-	if database.HasBaton(r.body) {
+	if (&database.Call{Body: r.body}).Finishes() {
 		l.continued = l.now
 	}
 	c.identify(l.fastPath.o.Cluster, r)
@@ -186,7 +194,7 @@ func (c *conn) call(l *loop, r request) {
 	}
 	c.exchange = admission.Exchange{
 		Grant: grant, Kind: r.kind, Key: string(r.key), Body: buffers.Clone(r.body),
-		From: c.from, RequestID: string(r.id), Traced: r.traced, OwnClient: r.own,
+		From: c.from, RequestID: string(r.id), Traced: r.traced, OwnClient: r.own, Gone: &c.gone,
 	}
 	c.standing.serve(grant.Database)
 	g.Submit(&c.exchange, c.done)

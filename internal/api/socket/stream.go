@@ -262,6 +262,7 @@ func (s *stream) beginBody(size int) []byte {
 func (s *stream) do(body []byte) admission.Response {
 	return s.conn.server.controller.Do(&admission.Exchange{
 		Grant: s.grant, Kind: database.Socket, Body: body, From: s.conn.from, OwnClient: s.conn.ownClient,
+		Gone: &s.conn.broken,
 	})
 }
 

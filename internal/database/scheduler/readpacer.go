@@ -25,9 +25,9 @@ var errTooLow = errors.New("the read needs another thread")
 
 // A Read runs outside its database's turns, on a snapshot.
 type Read struct {
-	Group uint64
-	// Late says that it may have waited elsewhere for as long as a refusal may take.
-	Late bool
+	timeshare.Arrival
+	// Unwanted returns an error once nobody waits for it. It may be nil.
+	Unwanted func() error
 	// OnLong is called as it proves long, and Charge with the processor time that it uses.
 	OnLong func()
 	Charge func(time.Duration)
@@ -37,24 +37,25 @@ type Read struct {
 
 // A ReadPacer holds a read's thread to what package timeshare allows it. It needs no lock.
 type ReadPacer struct {
-	read    Read
-	place   *timeshare.Read
-	crowded func() bool
-	thread  *Thread
-	lowered bool
-	clock   time.Duration // the thread's, when it was last read
+	read              Read
+	place             *timeshare.Read
+	crowded           func() bool
+	thread            *Thread
+	lowered, hadPlace bool
+	clock             time.Duration // the thread's, when it was last read
 }
 
 // Reads counts those that run or wait. It needs no lock.
 func (s *Scheduler[D, C]) Reads() int { return s.reads.Len() }
 
+// ForeseeRead is [timeshare.Scheduler.Foresee]. It needs no lock.
+func (s *Scheduler[D, C]) ForeseeRead(a timeshare.Arrival) (known, busy bool) {
+	return s.reads.Foresee(a)
+}
+
 // AdmitRead waits, without the lock, for a read's first turn among the reads. [ReadPacer.Run] must follow.
 func (s *Scheduler[D, C]) AdmitRead(r Read) (*ReadPacer, error) {
-	join := s.reads.Join
-	if r.Late {
-		join = s.reads.JoinLate
-	}
-	place, err := join(r.Group)
+	place, err := s.reads.Join(r.Arrival)
 	if err != nil {
 		return nil, err
 	}
@@ -80,9 +81,12 @@ func (p *ReadPacer) Run(work func() error) (err error) {
 		go run()
 		used += <-done
 	}
-	p.place.Leave(used)
+	p.hadPlace = p.place.Leave(used)
 	return err
 }
+
+// HadPlace reports, after Run, whether the read was one of the few that may take long.
+func (p *ReadPacer) HadPlace() bool { return p.hadPlace }
 
 // lap returns the processor time used since the last lap.
 func (p *ReadPacer) lap() time.Duration {
@@ -98,6 +102,12 @@ func (p *ReadPacer) lap() time.Duration {
 // Pace is for the work to call every millisecond or so. It returns when that may go on.
 func (p *ReadPacer) Pace() error {
 	used, niceness := p.lap(), niceness(ReaderNiceness, p.crowded)
+	if p.read.Unwanted != nil {
+		if err := p.read.Unwanted(); err != nil {
+			p.place.Drop()
+			return err
+		}
+	}
 	if p.read.Restart != nil && p.thread.lowerThan(niceness) {
 		return errTooLow
 	}

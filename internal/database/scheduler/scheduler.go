@@ -10,7 +10,7 @@
 //  2. No turn keeps the other databases waiting for more than a few milliseconds: one that would is detached.
 //  3. Long reads and long writes get only the processor time that short calls leave: see the two pacers.
 //
-// opening.go paces the turns that open a database. overload.go and diskwait.go say when a call had better be refused. Every method needs Options.Lock unless it says
+// opening.go paces the turns that open a database. signs.go tells a shortage from a burst. Every method needs Options.Lock unless it says
 // otherwise. The owner keeps its own state under the same lock, so that a call takes only one.
 package scheduler
 

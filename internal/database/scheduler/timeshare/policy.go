@@ -37,6 +37,10 @@ const (
 	overdueAfter = 1200 * time.Millisecond
 	// None is accepted while an earlier one has taken slack plus maxSlowdown times its own work.
 	slack, maxSlowdown = 4 * time.Second, 12
+	// What a read has had as a medium one is wasted if it is then refused. While that befalls most of the last trials,
+	// reads are judged as soon as they prove longer than was expected, for wasteWeight times the waste and up to maxThrift.
+	trials, mostlyVain     = 8, 0.7
+	wasteWeight, maxThrift = 15, 2 * time.Second
 
 	// SQLite cannot be paused inside a function, and some can be made to run for hours. A read that
 	// has been silent for stuckAfter keeps its thread, but not its slot.
@@ -69,18 +73,25 @@ type read struct {
 	verdict verdict
 	// used is its processor time. It is in the middle of a turn while that is less than turnEnd.
 	used, turnEnd time.Duration
-	heardAt       time.Duration
-	overdue       bool
-	stuck         bool
+	// expected is what its statement has taken before, or zero. It begins in the class of that, unless it is hurried.
+	expected  time.Duration
+	hurried   bool
+	statement Statement
+	heardAt   time.Duration
+	overdue   bool
+	stuck     bool
+	dropped   bool // by its caller, before its end
 	// wake is called when it stops waiting.
 	wake func()
 }
 
-func (r *read) class() class {
+func (r *read) class() class { return r.classAt(r.used) }
+
+func (r *read) classAt(used time.Duration) class {
 	switch {
-	case r.used < quickTime:
+	case used < quickTime && (r.expected < quickTime || r.hurried):
 		return quick
-	case r.used < mediumTime:
+	case max(used, r.expected) < mediumTime:
 		return medium
 	}
 	return long
@@ -110,21 +121,77 @@ type policy struct {
 	// owed is the time that long reads are due, for what medium ones had while they waited. It is
 	// negative if they have had more.
 	owed time.Duration
+	// behind says that an accepted read is too slow for another to be accepted.
+	behind bool
+	// vain is the share of the last trials that were wasted: see wasteWeight.
+	vain        float64
+	thriftUntil time.Duration
+	costs       costs
+}
+
+// foresee judges a read that has yet to run by what its statement has taken before. One that is undecided is tried.
+func (p *policy) foresee(a Arrival, now time.Duration) (_ verdict, expected time.Duration) {
+	c, known := p.costs.of(a.Tenant, a.Statement, now)
+	if known && !c.whole {
+		c.time = max(c.time, mediumTime-1) // all that it would get before it is judged
+	}
+	switch {
+	case a.Continues && p.accepted < 2*p.places: // to refuse it would waste what its transaction has had
+		return accepted, c.time
+	case !known:
+		return undecided, 0
+	case c.time < mediumTime && (c.whole || now >= p.thriftUntil) && p.backlog()+c.time <= startWithin*time.Duration(p.slots):
+		return undecided, c.time
+	}
+	return p.judge(a.Tenant), c.time
+}
+
+// backlog is the work that is expected of the reads which hope to end before they are judged.
+func (p *policy) backlog() (sum time.Duration) {
+	for _, r := range p.reads {
+		if r.verdict == undecided {
+			sum += max(r.expected-r.used, 0)
+		}
+	}
+	return sum
+}
+
+// judge gives a tenant half of the places that the others leave.
+func (p *policy) judge(id uint64) verdict {
+	has := 0
+	if t := p.tenants[id]; t != nil {
+		has = t.accepted
+	}
+	if p.behind && p.accepted > 0 || has >= p.places-p.accepted {
+		return refused
+	}
+	return accepted
+}
+
+func (p *policy) decide(r *read, v verdict) {
+	if r.verdict = v; v == accepted {
+		r.tenant.accepted++
+		p.accepted++
+	}
 }
 
 // join returns nil if it refuses the read at once.
-func (p *policy) join(id uint64, now time.Duration, wake func()) *read {
+func (p *policy) join(a Arrival, now time.Duration, wake func()) *read {
 	p.age(now)
-	t := p.tenants[id]
+	t := p.tenants[a.Tenant]
 	if t == nil {
-		t = &tenant{id: id}
-		p.tenants[id] = t
+		t = &tenant{id: a.Tenant}
+		p.tenants[a.Tenant] = t
 	}
-	if t.stuck >= maxStuck {
+	v, expected := p.foresee(a, now)
+	if v == refused || t.stuck >= maxStuck {
 		return nil
 	}
 	t.reads++
-	r := &read{tenant: t, arrived: now, wake: wake}
+	r := &read{tenant: t, arrived: now, wake: wake, statement: a.Statement, expected: expected, hurried: a.HoldsLock}
+	if p.decide(r, v); a.Late {
+		r.arrived -= endWithin
+	}
 	p.reads = append(p.reads, r)
 	p.dispatch(now)
 	return r
@@ -132,7 +199,9 @@ func (p *policy) join(id uint64, now time.Duration, wake func()) *read {
 
 // yield charges a read for the time that it has used, and has it compete for a slot again.
 func (p *policy) yield(r *read, used, now time.Duration) {
-	p.charge(r, used)
+	if p.charge(r, used); r.verdict == undecided && p.seemsVain(r, now) {
+		p.decide(r, p.judge(r.tenant.id))
+	}
 	if r.state = waiting; r.verdict == refused {
 		r.state = aside
 		r.wake()
@@ -153,7 +222,29 @@ func (p *policy) leave(r *read, used, now time.Duration) {
 		r.tenant.accepted--
 		p.accepted--
 	}
+	if r.verdict != accepted && r.used > 2*quickTime {
+		p.noteTrial(r, now)
+	}
+	p.costs.note(r.tenant.id, r.statement, cost{time: r.used, whole: r.verdict != refused && !r.dropped}, now)
 	p.dispatch(now)
+}
+
+// seemsVain reports whether a read should be judged before it is late: see wasteWeight.
+func (p *policy) seemsVain(r *read, now time.Duration) bool {
+	if r.class() == long {
+		return p.vain > mostlyVain
+	}
+	return now < p.thriftUntil && r.class() == medium && r.expected == 0 && !r.inTurn()
+}
+
+// noteTrial follows a read that has run as a medium one without a place.
+func (p *policy) noteTrial(r *read, now time.Duration) {
+	if p.vain -= p.vain / trials; r.verdict != refused {
+		return
+	}
+	if p.vain += 1.0 / trials; p.vain > mostlyVain {
+		p.thriftUntil = min(max(p.thriftUntil, now)+wasteWeight*r.used, now+maxThrift)
+	}
 }
 
 func (p *policy) charge(r *read, used time.Duration) {
@@ -178,7 +269,7 @@ func (p *policy) charge(r *read, used time.Duration) {
 // review acts on the passing of time.
 func (p *policy) review(now time.Duration) {
 	p.age(now)
-	behind := slices.ContainsFunc(p.reads, func(r *read) bool {
+	p.behind = slices.ContainsFunc(p.reads, func(r *read) bool {
 		return r.verdict == accepted && r.state != aside && now-r.arrived > slack+maxSlowdown*r.used
 	})
 	for _, r := range p.reads {
@@ -187,17 +278,12 @@ func (p *policy) review(now time.Duration) {
 			r.state, r.stuck = aside, true
 			r.tenant.stuck++
 		}
-		switch {
-		case r.verdict != undecided || !r.late(now):
-		case !behind && r.tenant.accepted < p.places-p.accepted: // half of what the others leave
-			r.verdict = accepted
-			r.tenant.accepted++
-			p.accepted++
-		default:
-			if r.verdict = refused; r.state == waiting {
-				r.state = aside
-				r.wake()
-			}
+		if r.verdict != undecided || !r.late(now) && !p.seemsVain(r, now) {
+			continue
+		}
+		if p.decide(r, p.judge(r.tenant.id)); r.verdict == refused && r.state == waiting {
+			r.state = aside
+			r.wake()
 		}
 	}
 	p.dispatch(now)

@@ -29,7 +29,7 @@ func newNode(share float64) *node {
 }
 
 func (n *node) submit(tenant uint64, size time.Duration) *report {
-	r := &report{read: n.join(tenant, n.now, func() {}), size: size}
+	r := &report{read: n.join(Arrival{Tenant: tenant}, n.now, func() {}), size: size}
 	n.present = append(n.present, r)
 	return r
 }
@@ -178,7 +178,7 @@ func TestATenantWhoseReadsAreStuckGetsNoMore(t *testing.T) {
 	n := newNode(1)
 	var stuck []*read
 	for range 20 {
-		if r := n.join(1, n.now, func() {}); r != nil {
+		if r := n.join(Arrival{Tenant: 1}, n.now, func() {}); r != nil {
 			stuck = append(stuck, r)
 		}
 		n.now += stuckAfter
@@ -201,7 +201,7 @@ func TestNoMoreRunAtOnceThanThereAreSlots(t *testing.T) {
 	var atOnce atomic.Int64
 	for tenant := range uint64(16) {
 		reads.Go(func() {
-			r, err := s.Join(tenant)
+			r, err := s.Join(Arrival{Tenant: tenant})
 			if err != nil {
 				t.Error(err)
 				return

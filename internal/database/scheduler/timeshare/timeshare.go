@@ -6,6 +6,7 @@
 //  1. Short reads go first, but long ones are never starved.
 //  2. Among reads of a kind, the tenant that has had least lately goes first.
 //  3. A read is refused within a second of its arrival, or not at all.
+//  4. Little time goes to reads that are refused. One whose statement has proved long is judged before it runs.
 //
 // policy.go has the decisions. Putting short calls first is the kernel's job: see [Read.Quick].
 package timeshare
@@ -70,19 +71,30 @@ type Read struct {
 	woken chan bool // true if it is refused
 }
 
-// Join waits until a new read of a tenant may begin. Unless that fails, the caller must Leave.
-func (s *Scheduler) Join(tenant uint64) (*Read, error) { return s.join(tenant, 0) }
+// An Arrival is what is known of a read before it runs.
+type Arrival struct {
+	Tenant    uint64
+	Statement Statement
+	// Late says that it has had its wait elsewhere, so it is accepted or refused at once.
+	Late bool
+	// HoldsLock says that writers wait for it, and Continues that its transaction has had a read accepted.
+	HoldsLock, Continues bool
+}
 
-// JoinLate is Join for a read that has had its wait elsewhere. It is accepted or refused at once.
-func (s *Scheduler) JoinLate(tenant uint64) (*Read, error) { return s.join(tenant, endWithin) }
+// Foresee reports whether a statement is known not to be short, and whether Join would now refuse it.
+func (s *Scheduler) Foresee(a Arrival) (known, busy bool) {
+	s.locked(func(now time.Duration) {
+		v, expected := s.policy.foresee(a, now)
+		known, busy = expected > 0, v == refused
+	})
+	return known, busy
+}
 
-func (s *Scheduler) join(tenant uint64, waited time.Duration) (*Read, error) {
+// Join waits until a new read may begin. Unless that fails, the caller must Leave.
+func (s *Scheduler) Join(a Arrival) (*Read, error) {
 	r := &Read{s: s, woken: make(chan bool, 1)}
 	s.locked(func(now time.Duration) {
-		r.read = s.policy.join(tenant, now, func() { r.woken <- r.read != nil && r.read.verdict == refused })
-		if r.read != nil {
-			r.read.arrived -= waited
-		}
+		r.read = s.policy.join(a, now, func() { r.woken <- r.read != nil && r.read.verdict == refused })
 	})
 	if r.read == nil {
 		return nil, ErrBusy
@@ -104,14 +116,21 @@ func (r *Read) Yield(used time.Duration) error {
 
 // Quick reports whether the read will still be a quick one after using so much more. Once it is not,
 // its thread should be of low priority.
-func (r *Read) Quick(used time.Duration) bool { return r.read.used+used < quickTime }
+func (r *Read) Quick(used time.Duration) bool { return r.read.classAt(r.read.used+used) == quick }
 
 // StandAside lets another read run until the next Yield, while this one waits for something else.
 func (r *Read) StandAside() {
 	r.s.locked(func(now time.Duration) { r.s.policy.standAside(r.read, now) })
 }
 
-// Leave ends the read.
-func (r *Read) Leave(used time.Duration) {
-	r.s.locked(func(now time.Duration) { r.s.policy.leave(r.read, used, now) })
+// Drop says that the read will leave before its end.
+func (r *Read) Drop() { r.read.dropped = true }
+
+// Leave ends the read, and reports whether it had a place.
+func (r *Read) Leave(used time.Duration) (hadPlace bool) {
+	r.s.locked(func(now time.Duration) {
+		r.s.policy.leave(r.read, used, now)
+		hadPlace = r.read.verdict == accepted
+	})
+	return hadPlace
 }

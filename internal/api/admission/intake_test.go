@@ -1,0 +1,108 @@
+package admission
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const upload = 5 << 20
+
+// A plant works off the bodies that its intake lets in, one in each 50 ms.
+type plant struct {
+	intake
+	cpu                           chan struct{}
+	calls                         sync.WaitGroup
+	served, refused, slowRefusals atomic.Int64
+}
+
+func newPlant() *plant { return &plant{intake: intake{cpus: 1}, cpu: make(chan struct{}, 1)} }
+
+func (p *plant) call(database string, finishes bool) (served bool) {
+	began := time.Now()
+	pass := p.enter(database, upload, finishes)
+	if pass == nil {
+		if p.refused.Add(1); time.Since(began) > 0 {
+			p.slowRefusals.Add(1)
+		}
+		return false
+	}
+	pass.arrived(upload)
+	p.cpu <- struct{}{}
+	time.Sleep(50 * time.Millisecond)
+	<-p.cpu
+	pass.leave()
+	p.served.Add(1)
+	return true
+}
+
+func (p *plant) offer(database string, rate, seconds int) {
+	for range rate * seconds {
+		p.calls.Go(func() { p.call(database, false) })
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+}
+
+func TestABurstOfUploadsIsWorkedOffAndAFloodRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant()
+		for range 80 {
+			p.calls.Go(func() { p.call("a", false) })
+		}
+		if p.calls.Wait(); p.refused.Load() > 0 {
+			t.Fatalf("%d of a burst were refused", p.refused.Load())
+		}
+		p.served.Store(0)
+		p.offer("a", 100, 30)
+		if served := p.served.Load(); served < 30*19 || p.slowRefusals.Load() > 0 {
+			t.Errorf("in a flood %d were served, and %d refused after a wait", served, p.slowRefusals.Load())
+		}
+		p.calls.Go(func() { p.offer("a", 100, 3) })
+		if time.Sleep(time.Second); !p.call("a", true) || !p.call("b", false) {
+			t.Error("a step of a transaction was refused, or another database's upload")
+		}
+		time.Sleep(2 * time.Second)
+		p.offer("a", 10, 2)
+		before := p.refused.Load()
+		if p.offer("a", 10, 10); p.refused.Load() > before {
+			t.Error("refusals outlast the flood")
+		}
+		if p.calls.Wait(); len(p.inside)+len(p.line) > 0 {
+			t.Error("something is left")
+		}
+	})
+}
+
+func TestSlowUploadsKeepNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := intake{cpus: 1}
+		for i := range 100 {
+			began := time.Now()
+			if in.enter(fmt.Sprint(i), upload, false) == nil || time.Since(began) > readTime {
+				t.Fatalf("%d bodies that never arrive keep the next out", i)
+			}
+		}
+		time.Sleep(readTime)
+	})
+}
+
+func TestRefusalsAreHeldBackOnlyWhenTheyWouldTakeMuch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := intake{cpus: 1}
+		for range 100 {
+			if time.Sleep(time.Second / 50); in.holdBack(upload) {
+				t.Fatal("one of fifty a second was")
+			}
+		}
+		began := time.Now()
+		for range 1000 {
+			in.holdBack(upload)
+		}
+		if rate := 1000 * upload / time.Since(began).Seconds(); rate > 1.1*refusalRate {
+			t.Errorf("a client that repeats at once is refused %.0f bytes a second", rate)
+		}
+	})
+}
