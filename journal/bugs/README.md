@@ -47,6 +47,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Recoveries and exports took silence for an idle database](archive-passes-for-whole.md)
 - [Backup's work grew with the square of a node's databases](backup-work-grows-with-the-square.md)
 - [After a rollback of the cluster, an earlier bookmark gave a state of the other history](bookmark-names-another-state-after-a-rollback.md)
+- [After a burst of reports, a node answered almost none, and one firm's flood held up its writes](burst-of-reports-never-clears.md)
+- [After a burst of large rows, a node's other databases got almost no write through](burst-of-uploads-stops-every-database.md)
 - [When a busy database's leader died, most writes in flight stayed unknown](busy-database-leaves-outcomes-unknown.md)
 - [A call waited in the client past its timeout, and a short timeout ended `changes()`](call-outlasts-its-timeout-in-the-client.md)
 - [The clients changed some values on their way](client-changes-a-value-on-its-way.md)
@@ -99,6 +101,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [One tenant's tables stopped the mirror of all](one-tenant-stops-the-mirror.md)
 - [One customer's token could take all of a node's room for large calls, or all its exports](one-token-takes-all-of-a-share.md)
 - [One node's wrong clock took fresh commits out of the feed](one-wrong-clock-empties-the-feed.md)
+- [Our own clients' ordinary calls passed for steps of a transaction](ordinary-calls-pass-for-transactions.md)
 - [`retry` and `Transact` reported what was not so](outcome-speaks-for-one-call-only.md)
 - [Our own clients cascaded with foreign keys off, and stored wrong counters](own-clients-escape-the-guards-of-the-node.md)
 - [Django's and SQLAlchemy's `\w` passed over Müller](pattern-passes-over-accents.md)
@@ -151,6 +154,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After a burst of transactions, or an outage, none committed any more](waiting-begins-take-all-connections.md)
 - [The webhook never heard of a database that was deleted before its first delivery](webhook-never-hears-of-a-deleted-database.md)
 - [A reader skipped the commits of a namesake that had been undeleted](webhook-skips-a-namesakes-kept-commits.md)
+- [A node worked off calls whose clients had given up](work-outlives-its-caller.md)
 - [A write was applied twice if another in its turn undid its change](write-that-another-cancels-out-is-applied-twice.md)
 - [A write that committed after `OUTCOME_UNKNOWN` was left out of usage, unmarked](write-that-commits-late-is-not-billed.md)
 
