@@ -355,6 +355,25 @@ func TestANewLeaderLoadsNothingOfABusyFirmsDay(t *testing.T) {
 	}
 }
 
+func TestKeysThatHaveExpiredInASleepGoByAndBy(t *testing.T) {
+	const old, batch = 1000, 256
+	h := withTable(t, Options{KeyLifetime: 1000 * time.Hour, IdleTimeout: time.Hour})
+	post := func(prefix string, calls int) {
+		for i := range calls {
+			h.keyed(fmt.Sprint(prefix, i)).expect("ok ok", "UPDATE t SET a = a", closeStream)
+		}
+	}
+	post("old", old)
+	h.age(1001 * time.Hour)
+	post("first", 10)
+	h.expect(fmt.Sprint(old-batch+10), countKeys)
+	for _, i := range []int{0, batch - 1, batch, old - 1} {
+		h.keyed(fmt.Sprint("old", i)).expect(tooLate, "UPDATE t SET a = a", closeStream)
+	}
+	post("next", old/2)
+	h.expect("0", countKeys+fmt.Sprint(" WHERE id <= ", old))
+}
+
 // BenchmarkKeyedWrites is what the leader pays for a small keyed write, after a day at so many a second.
 // Each write also retires an earlier one's row. Use -benchtime 100000x.
 func BenchmarkKeyedWrites(b *testing.B) {

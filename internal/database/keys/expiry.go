@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/keys/spent"
@@ -20,6 +21,11 @@ import (
 const (
 	// expiryBatch is the most keys that one call deletes.
 	expiryBatch = 256
+	// All the keys of a load expire while its database sleeps, and their pages leave the cache. To delete them at once would
+	// hold up the next load's first writes. So a full batch is followed by a pause of one part in pauseShare of the
+	// lifetime, or until half as many rows have been added.
+	pauseShare = 256
+	oldestTime = "SELECT at FROM " + TableName + " ORDER BY id LIMIT 1"
 	// oldestKeys leaves the records of rows after a time unread, since they may be large.
 	oldestKeys = "SELECT id, hash, at, iif(at <= ?, " + recordHeader + ", NULL) FROM " +
 		TableName + " WHERE id <= ? ORDER BY id LIMIT ?"
@@ -43,14 +49,25 @@ func (t *Table) resultExpired(at int64, r record) bool {
 	return max(age, uptime+t.offset-at) >= t.options.resultLifetime()
 }
 
+func (t *Table) expiryDue(now int64) bool {
+	return now >= t.expireAt || t.expireBy != 0 && t.last >= t.expireBy
+}
+
 // expire retires the oldest rows that have had their time. It runs only together with an
 // insert, so there is always a newest row to carry the clock.
 func (t *Table) expire(now int64) error {
 	lifetime := t.options.resultLifetime()
 	retire := func() error {
-		next, more, err := t.retire(math.MaxInt64, now-lifetime, now)
-		if !more { // let a few gather, so that pages are freed whole
-			t.expireAt = next + lifetime + lifetime/64
+		var next int64
+		more := false
+		err := t.query(oldestTime, func(row *sqlite.Stmt) { next = row.Column(0).Int })
+		if err == nil && next <= now-lifetime { // or it would read the pages of a batch for nothing
+			next, more, err = t.retire(math.MaxInt64, now-lifetime, now)
+		}
+		if more {
+			t.expireAt, t.expireBy = now+lifetime/pauseShare, t.last+expiryBatch/2
+		} else { // let a few gather, so that pages are freed whole, and not in step with the databases that began with it
+			t.expireAt, t.expireBy = next+lifetime+lifetime/128+rand.Int64N(lifetime/128+1), 0
 		}
 		return cmp.Or(err, t.forgetUndone(now))
 	}

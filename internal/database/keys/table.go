@@ -61,6 +61,7 @@ type Table struct {
 	offset    int64            // the table's clock less Options.Now
 	index     map[uint64]int64 // the low half of a key's hash, to its row; nil until needed
 	expireAt  int64            // no row is worth deleting before then
+	expireBy  int64            // while more have expired than one call deletes, the row that brings expireAt forward
 	spent     spent.Set
 
 	claim claim
@@ -80,7 +81,8 @@ func ForReader(o *Options, conn *sqlite.Conn) *Table { return &Table{options: o,
 
 // OnlyChangesRows reports whether a key that is recorded within a second will need no new table.
 func (t *Table) OnlyChangesRows() bool {
-	return t.opened && t.exists && (t.spent.Exists() || t.uptime()+t.offset+time.Second.Milliseconds() < t.expireAt)
+	mayExpire := t.expireBy != 0 || t.expiryDue(t.uptime()+t.offset+time.Second.Milliseconds())
+	return t.opened && t.exists && (t.spent.Exists() || !mayExpire)
 }
 
 // Memory returns about how much the view holds between calls.
@@ -200,7 +202,7 @@ func (t *Table) add(hash uint64, r record, result, scratch []byte, slack Slack) 
 			err = t.beyondLimit(slack, func() error { return t.appendRecord(hash, now, encoded) })
 		}
 	}
-	if err != nil || now < t.expireAt {
+	if err != nil || !t.expiryDue(now) {
 		return err
 	}
 	return t.expire(now)
