@@ -64,8 +64,11 @@ func (c *checkpoint) load() error {
 		closeFiles(data, hot)
 		return err
 	}
-	c.manifest, c.data, c.hot = m, source{asMovable(data), new(guesses)}, source{asMovable(hot), new(guesses)}
+	c.manifest, c.data, c.hot = m, source{asMovable(data), firstGuesses(m)}, source{asMovable(hot), firstGuesses(m)}
 	c.isOpen.Store(true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hotBlocks = len(m.hot)
 	return nil
 }
 

@@ -30,6 +30,7 @@ type Head struct {
 	extent
 	sealed Version // as of the last Seal
 	seals  uint64  // the number that the store's count of deltas will give its last
+	opened uint64  // that count when it opened
 
 	// inherited is the deltas that were pending when it opened. They are replayed for each block
 	// that is read, so that a new leader need not wait for a checkpoint.
@@ -61,7 +62,7 @@ type undo struct {
 func (s *Store) Head() *Head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h := &Head{store: s, sealed: s.version, seals: s.deltas, mark: 1}
+	h := &Head{store: s, sealed: s.version, seals: s.deltas, opened: s.deltas, mark: 1}
 	h.pool = s.pool
 	if s.head != nil || s.closed.Load() {
 		h.closed.Store(true)
@@ -76,16 +77,23 @@ func (s *Store) Head() *Head {
 	return h
 }
 
-// Close drops the overlay. Later calls fail with ErrClosed, as do snapshots pinned from the head.
+// Close drops the overlay, or leaves it to the store as a standby. Later calls fail with ErrClosed, as do snapshots
+// pinned from the head.
 func (h *Head) Close() {
+	s := h.store
 	h.closed.Store(true)
-	h.store.mu.Lock()
-	if h.store.head == h {
-		h.store.head = nil
-		h.store.heldBlocks.Store(0)
+	unused := h.mu.TryLock()
+	s.mu.Lock()
+	if s.head == h {
+		s.head = nil
+		if s.heldBlocks.Store(0); unused && !s.closed.Load() {
+			s.standby = h.bequeath()
+		}
 	}
-	h.store.mu.Unlock()
-	h.store.pool.account.close(&h.claim)
+	if s.mu.Unlock(); unused {
+		h.mu.Unlock()
+	}
+	s.pool.account.close(&h.claim)
 	h.reap()
 }
 
@@ -371,19 +379,10 @@ func (h *Head) fetch(no int64, data *[blockSize]byte) (uint64, error) {
 		return 0, nil
 	}
 	return h.replay.read(c, no, data, func(no int64, block *[blockSize]byte) error {
-		from, off := c.locate(no)
-		if from == nil || !from.wantsRegion(off) {
-			return c.read(no, block, h.miss)
+		if from, off := c.locate(no); from != nil && from.wantsRegion(off) && from.readRegion(block, off, h.await) {
+			return c.store.failure.note(no, nil)
 		}
-		return h.await(func() error {
-			from.fetchRegion(off)
-			note := from.noteHit
-			defer func() { note() }()
-			return c.read(no, block, func(_ int64, _ *source, _ int64, read func() error) error {
-				note = from.noteMiss
-				return read()
-			})
-		})
+		return c.read(no, block, h.miss)
 	})
 }
 
@@ -410,10 +409,7 @@ func (h *Head) open() (*checkpoint, error) {
 	s.mu.Lock()
 	c, base := h.pool.hold(s), s.base
 	s.mu.Unlock()
-	if !c.isOpen.Load() && h.beforeWaiting != nil { // its folder and its manifest may have left the cache
-		h.beforeWaiting()
-	}
-	err := c.open()
+	err := h.openFiles(c)
 	if err == nil && (h.replay == nil || h.replay.from != c.index) {
 		h.forgetReplay()
 		r := new(replay)
@@ -426,6 +422,13 @@ func (h *Head) open() (*checkpoint, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+func (h *Head) openFiles(c *checkpoint) error {
+	if !c.isOpen.Load() && h.beforeWaiting != nil { // its folder and its manifest may have left the cache
+		h.beforeWaiting()
+	}
+	return c.open()
 }
 
 // inheritedAfter returns the inherited deltas that follow a position of the store.

@@ -26,6 +26,16 @@ func (p *Pool) Kept() (leaders, heirs int64) { return p.keeping.leaders.Load(), 
 func (k *keeping) leadersRoom() int64 { return k.room.Load() - k.leaders.Load() }
 func (k *keeping) heirsRoom() int64   { return k.leadersRoom() - k.heirs.Load() }
 
+// Crowded reports whether less than a third of the room is free. That much is for the page cache, and for databases that
+// become busy. Only the rest may be kept for those that have been.
+func (p *Pool) Crowded() bool { return p.keeping.heirsRoom() < p.keeping.room.Load()/3 }
+
+// resting reports whether so few of many blocks have changed that this says nothing of which the next load will want.
+func (o *overlay) resting() bool {
+	const many, share = 32, 8
+	return o.kept >= many && (len(o.held)-o.kept)*share < o.kept && !o.pool.Crowded()
+}
+
 // hold keeps a block until a checkpoint has a seal.
 func (o *overlay) hold(b *block, seal uint64) {
 	if !b.held {
@@ -72,14 +82,16 @@ func (o *overlay) unbook() {
 
 // releaseThrough lets go of the blocks that a checkpoint has once it has a seal. If it keeps blocks, it spares those that
 // are hot in its manifest, have only just changed, or have been read again since the checkpoint before. Most others are
-// new and full, and the page cache has them for a cycle.
+// new and full, and the page cache has them for a cycle. Without a manifest it spares none.
 func (o *overlay) releaseThrough(seal uint64, m *manifest, keeps bool) {
 	const recentSeals = 16
+	resting := m != nil && o.resting()
+	keeps = keeps || resting
 	wanted := func(b *block) bool {
 		if b.now == nil || b.no >= m.blocks() {
 			return false
 		}
-		changed, read := !b.kept && seal-b.seal < recentSeals, b.kept && int32(b.usedIn-o.sweptIn) > 0
+		changed, read := !b.kept && seal-b.seal < recentSeals, b.kept && (resting || int32(b.usedIn-o.sweptIn) > 0)
 		_, hot := m.slot(b.no)
 		return hot || changed || read
 	}

@@ -17,9 +17,9 @@ const (
 	maxReadAhead = 1 << 20
 	// A disk moves about 40 KiB in the time of one operation. A file in which a head has missed the page
 	// cache busyMisses times will be wanted all over, so from then on it is fetched a region at a time.
-	// A region that was in the cache takes hitWeight misses back, since to ask for it has cost a turn its place.
-	hitWeight               = 2
 	busyMisses, regionBytes = 8, 12 * blockSize
+	// So are, from the first, the files of a database that has been busy enough to have so many hot blocks.
+	busyBlocks = 256
 )
 
 type guesses struct {
@@ -31,6 +31,11 @@ type guesses struct {
 	// fetched has the regions that were. None is fetched twice: if the cache has let it go, then memory
 	// is too short for the neighbours of a block.
 	fetched blockSet
+}
+
+// firstGuesses returns those for a file of a checkpoint that has just been opened.
+func firstGuesses(m *manifest) *guesses {
+	return &guesses{misses: busyMisses * count(len(m.hot) >= busyBlocks)}
 }
 
 // wantsRegion is asked before a head's read, and says yes once for each region. Afterwards would be too
@@ -45,20 +50,24 @@ func (f *source) wantsRegion(off int64) bool {
 	return true
 }
 
-func (f *source) fetchRegion(off int64) { f.Prefetch(off-off%regionBytes, regionBytes) }
+var regionBuffers = sync.Pool{New: func() any { return new([regionBytes]byte) }}
+
+// readRegion fills a block, and leaves its neighbours in the page cache. It reports false after an error, which may be theirs.
+func (f *source) readRegion(block *[blockSize]byte, off int64, await func(func() error) error) bool {
+	region, start := regionBuffers.Get().(*[regionBytes]byte), off-off%regionBytes
+	defer regionBuffers.Put(region)
+	if !f.ReadCached(region[:], start) && await(func() error { return readPadded(f, region[:], start) }) != nil {
+		return false
+	}
+	copy(block[:], region[off-start:])
+	return true
+}
 
 // noteMiss counts one of a head's.
 func (f *source) noteMiss() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.misses = min(f.misses+1, 2*busyMisses)
-}
-
-// noteHit counts a region that the cache had.
-func (f *source) noteHit() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.misses -= hitWeight
+	f.misses++
 }
 
 // readAhead follows a read that has missed, if that looks like part of a scan. A scan of one table

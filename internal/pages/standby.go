@@ -88,7 +88,7 @@ func (s *Store) beginStandby(r *sweeper, pending *queue, base Position, landed, 
 	b.keepExpected(expected)
 	b.count()
 	s.mu.Lock()
-	head, wanted := s.head, s.head == nil && !s.closed.Load()
+	head, wanted := s.head, s.head == nil && s.standby == nil && !s.closed.Load()
 	if wanted {
 		s.standby = b
 	}
@@ -116,6 +116,9 @@ func (s *Store) Standing() int64 {
 	}
 	return 0
 }
+
+// Rest closes the files of a store that nobody uses. Its next use opens them again.
+func (s *Store) Rest() { s.pool.shut(s) }
 
 // StandDown ends the standby, if there is one.
 func (s *Store) StandDown() {
@@ -251,7 +254,7 @@ func (h *Head) succeed() {
 	defer h.pool.release(c)
 	f.unbook()
 
-	if c.open() != nil {
+	if h.openFiles(c) != nil {
 		f.free() // and the replay says so
 		return
 	}
@@ -277,6 +280,29 @@ func (h *Head) succeed() {
 		h.releaseThrough(landed, c.manifest, true)
 	}
 	h.countHeld()
+}
+
+// bequeath is the reverse of succeed, for a head that is closing: a database that has been busy will want the same blocks
+// when it wakes. It returns nil unless the overlay shows just what is committed, and has most of the hot blocks. It needs
+// h.mu and the store's.
+func (h *Head) bequeath() *standby {
+	s, own := h.store, h.seals-h.opened
+	level := h.standby == nil && h.inherited.empty() && h.seals == s.deltas && h.sealed == s.version
+	busy := h.keeps || own >= minKeepDeltas && uint64(len(h.held)) <= own*blocksPerDelta
+	fits := int64(h.blocks.len-h.booked)*blockSize <= h.pool.keeping.heirsRoom()
+	if !level || h.unsealed > 0 || h.loans.active != 0 || !busy || !fits || 2*h.blocks.len < s.hotBlocks {
+		return nil
+	}
+	for h.cached > 0 {
+		b := h.cache.newer
+		h.uncache(b)
+		h.retain(b)
+	}
+	at := Position{max(s.base.Index, s.pending.last), s.version}
+	b := &standby{store: s, follower: &follower{overlay: h.overlay, at: at, deltas: s.deltas, pinned: true}}
+	h.overlay = overlay{pool: h.pool}
+	b.count()
+	return b
 }
 
 // within counts those of some ascending blocks that it has.

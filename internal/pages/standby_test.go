@@ -131,6 +131,68 @@ func TestAnHeirTakesOverWithoutAReadOrAReplay(t *testing.T) {
 	}
 }
 
+func TestAHeadLeavesItsBlocksToTheNext(t *testing.T) {
+	r := newTrio(t)
+	leader := r.stores[0]
+	for _, meanwhile := range []func(){
+		func() {},
+		func() { r.checkpoint(0) },
+		func() { r.checkpoint(0); _, err := leader.Fold(); must(t, err) },
+		func() { r.head = r.stores[1].Head(); r.post(5); r.head.Close() }, // as after a hand-over
+	} {
+		r.post(trioHot)
+		r.head.Close()
+		meanwhile()
+		reads := r.countReads(0)
+		r.head = leader.Head()
+		if r.wantBlocks(r.head, 0, trioHot); *reads > 0 {
+			t.Errorf("it has made %d reads", *reads)
+		}
+	}
+	r.wantBlocks(r.head, 0, trioBlocks)
+}
+
+func TestATrickleOfWritesLetsNoBlocksGoUnlessRoomIsShort(t *testing.T) {
+	r := newTrio(t)
+	r.post(trioHot)
+	r.standBy(1)
+	r.stores[1].pool.RehearseWith(func(*Rehearsal) {})
+	r.stores[1].Rehearse()
+	trickle := func() {
+		for range 2 * coldAfter {
+			r.checkpoint(0)
+			r.checkpoint(1)
+			r.post(1)
+		}
+	}
+	kept := func(i int) int64 {
+		leaders, heirs := r.stores[i].pool.Kept()
+		return (leaders + heirs) / blockSize
+	}
+	if trickle(); min(kept(0), kept(1)) < trioHot-2 {
+		t.Errorf("the leader keeps %d blocks, and the heir %d", kept(0), kept(1))
+	}
+	for _, s := range r.stores {
+		s.pool.SetKeepRoom(trioHot * blockSize * 5 / 4)
+	}
+	if trickle(); max(kept(0), kept(1)) > trioHot/4 {
+		t.Errorf("with little room the leader keeps %d blocks, and the heir %d", kept(0), kept(1))
+	}
+	r.wantBlocks(r.head, 0, trioBlocks)
+}
+
+func TestAHeadLeavesNothingThatIsNotCommitted(t *testing.T) {
+	for _, seals := range []bool{false, true} {
+		r := newTrio(t)
+		r.post(trioHot)
+		if write(t, r.head, 0, []byte("lost")); seals {
+			r.head.Seal()
+		}
+		r.head.Close()
+		r.wantBlocks(r.stores[0].Head(), 0, trioBlocks)
+	}
+}
+
 func TestALeaderWritesOutWhatItHoldsAndReadsNothingAgain(t *testing.T) {
 	r := newTrio(t)
 	r.post(trioHot)

@@ -42,6 +42,7 @@ type Store struct {
 	version Version // after those
 	// These count the deltas that were ever committed, and those of them that are no longer pending.
 	deltas, landed uint64
+	hotBlocks      int // in the last checkpoint that it has opened or made
 	head           *Head
 	standby        *standby // nil while there is a head
 	captured       *capture // for the next checkpoint

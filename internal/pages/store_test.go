@@ -711,22 +711,53 @@ func TestOnlyAScanReadsAhead(t *testing.T) {
 	watched.want(t, "fetch 401+4", "fetch 406+16", "fetch 422+64")
 }
 
+// A cachedFile counts the operations of its disk. It is so quick that all which has been asked for is in the cache by the
+// next call, as it is for a thread that has to wait for the processor in between.
+type cachedFile struct {
+	disk.File
+	cached     blockSet
+	operations int
+}
+
+func (f *cachedFile) Prefetch(off, length int64) {
+	had := f.cached.len
+	for no := off / blockSize; no < blocksIn(off+length); no++ {
+		f.cached.add(no)
+	}
+	f.operations += count(f.cached.len > had)
+}
+
+func (f *cachedFile) ReadAt(p []byte, off int64) (int, error) {
+	f.Prefetch(off, int64(len(p)))
+	return f.File.ReadAt(p, off)
+}
+
+func (f *cachedFile) ReadCached(p []byte, off int64) bool {
+	before := f.operations
+	_, err := f.ReadAt(p, off)
+	return err == nil && f.operations == before
+}
+
 func TestABusyFileIsFetchedByRegionsOnce(t *testing.T) {
-	watched := new(watchedFile)
-	f := source{watched, new(guesses)}
-	read := func(off int64) {
-		if f.wantsRegion(off) {
-			f.fetchRegion(off)
+	const regions, blocks = 100, 100 * regionBytes / blockSize
+	rng, file := newRand(), randomBlocks(blocks)
+	s := install(t, NewPool(disk.NewMem(rng), Options{}), "d", file)
+	c := s.pool.hold(s)
+	defer s.pool.release(c)
+	must(t, c.open())
+	data, h, got := &cachedFile{File: c.data.File}, s.Head(), make([]byte, blockSize)
+	c.data.File = data
+	for i, no := range rng.Perm(blocks) {
+		if _, err := h.ReadAt(got, int64(no)*blockSize); err != nil || !bytes.Equal(got, file[no*blockSize:][:blockSize]) {
+			t.Fatalf("block %d is wrong: %v", no, err)
+		}
+		if i == busyMisses-1 && data.cached.len >= regionBytes/blockSize {
+			t.Errorf("its first reads have fetched %d blocks", data.cached.len)
 		}
 	}
-	for range busyMisses {
-		read(0)
-		f.noteMiss()
+	if data.operations > busyMisses+regions {
+		t.Errorf("%d regions have taken %d operations", regions, data.operations)
 	}
-	watched.want(t)
-	read(regionBytes + blockSize)
-	read(regionBytes)
-	watched.want(t, "fetch 12+12")
 }
 
 func TestASmallDeltaIsTheCallersAgainAfterCommit(t *testing.T) {

@@ -412,7 +412,7 @@ func (w *writer) finish(next *checkpoint, reached Position, taken tally) {
 		}
 		w.from, s.unsure, s.unsureFrom = next, nil, nil
 	}
-	s.base, s.landed = reached, s.landed+taken.deltas
+	s.base, s.landed, s.hotBlocks = reached, s.landed+taken.deltas, len(next.manifest.hot)
 	s.pending.drop(reached.Index, taken.weight)
 	s.pendingBytes.Store(s.pending.weight)
 	head, standby, landed := s.head, s.standby, s.landed

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -11,6 +12,7 @@ import (
 //
 //	in the process      the hot pages of leaders, then those of heirs (standby.go)
 //	in the page cache   leaders' name.db, then the hot files that the process does not hold, then all else
+//	in the process      those of databases that have fallen asleep (sleep.go)
 type PageCache struct {
 	s *Scheduler
 	// room is for the pages in the process, and size is that of the page cache.
@@ -20,6 +22,8 @@ type PageCache struct {
 	all, led, unheld int64
 	// coldHeirs says that it found some busy file that should stand by, and does not.
 	coldHeirs bool
+	// sleepers are the quiet files that still stand by.
+	sleepers loop.Set[*File]
 }
 
 // RehearseWith is [pages.Pool.RehearseWith].
@@ -32,7 +36,8 @@ func (c *PageCache) tick() {
 	if c.room, c.size = s.limits.Pending, s.limits.Cache; s.limits.Account != nil {
 		c.room, c.size = s.limits.Account.Share(leaders + heirs)
 	}
-	if s.pool.SetKeepRoom(c.room); c.free() >= 0 {
+	s.pool.SetKeepRoom(c.room)
+	if c.evictSleepers(); c.free() >= 0 {
 		return
 	}
 	// The largest have the least to show for each page.

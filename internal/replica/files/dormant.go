@@ -54,7 +54,7 @@ func (ds *DormantFiles) SetReplicas(d Dormancy) { ds.replicas = d }
 
 // MayUnload reports whether a file needs no work, and its base record says all that there is to know of it.
 func (ds *DormantFiles) MayUnload(f *File) bool {
-	if ds.s.dirty.Has(f) || ds.s.hurried.Has(f) || f.users > 0 || ds.s.folder.wants(f) {
+	if ds.s.dirty.Has(f) || ds.s.hurried.Has(f) || f.store != nil || f.users > 0 || ds.s.folder.wants(f) {
 		return false
 	}
 	if f.state != sound || f.unpublished || f.failures > 0 || f.Changed() != f.baseChanged {

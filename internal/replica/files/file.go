@@ -123,8 +123,8 @@ type File struct {
 	log            *wal.Stream
 	group, replica uint64
 
-	allSlot, dirtySlot, hurriedSlot, unfoldedSlot loop.Slot
-	Space                                         Reservation
+	allSlot, dirtySlot, hurriedSlot, unfoldedSlot, sleeperSlot loop.Slot
+	Space                                                      Reservation
 	// pieces is its part of assembly.bytes.
 	pieces int64
 	// unloaded says that its replica has become dormant. It gets another File when it is loaded.
@@ -344,6 +344,9 @@ func (f *File) logged() pages.Position {
 
 // open returns the file's store. It stays open until the replica has been idle and checkpointed.
 func (f *File) open() *pages.Store {
+	if f.s.Cache.sleepers.Has(f) {
+		f.wake()
+	}
 	if f.store == nil {
 		f.Publish(func() {})
 		f.store = f.s.pool.Store(f.dir(f.generation), f.owner.Config().Name, f.logged())
@@ -360,6 +363,7 @@ func (f *File) Close() {
 		f.store = nil
 		f.measure()
 	}
+	f.s.Cache.sleepers.Remove(f)
 	f.s.assembly.book(f, 0)
 }
 

@@ -194,6 +194,7 @@ func NewScheduler(o Options) *Scheduler {
 	}
 	s.Aside = Aside{loop: o.Loop, log: o.Log, dir: o.Dir, housekeeper: &s.housekeeper, groups: map[uint64]int{}}
 	s.folder = folder{s: s, unfolded: loop.NewSet(func(f *File) *loop.Slot { return &f.unfoldedSlot })}
+	s.Cache.sleepers = loop.NewSet(func(f *File) *loop.Slot { return &f.sleeperSlot })
 	s.scrubber = scrubber{s: s, stepAt: firstScrub}
 	s.Cache.s, s.Dormant.s, s.pass.s, s.checker.s = s, s, s, s
 	return s
@@ -493,7 +494,9 @@ func (s *Scheduler) rest(f *File, idle bool) {
 	if !idle || f.owner.InUse() || f.store != nil && f.store.Pinned() {
 		return
 	}
-	if f.Close(); f.owner.Sleep() {
+	if f.readiesForSleep() {
+		s.standbys = append(s.standbys, candidate{file: f})
+	} else if f.sleep(); f.owner.Sleep() {
 		s.dirty.Remove(f)
 	}
 }

@@ -88,7 +88,7 @@ func (s *Scheduler) standbyStep() int64 { return min(maxStandbyStep, s.limits.Pe
 
 // reviewStandby ends one that is of no more use.
 func (f *File) reviewStandby() {
-	if f.owner.Heir() {
+	if f.owner.Heir() || f.s.loop.Since(f.changedAt) > preparedFor { // it then costs no work
 		f.heirAt = f.s.loop.Now()
 	} else if f.standsBy() && f.owner.Role() != Leader && !f.prepared() && f.s.loop.Since(f.heirAt) > preparedFor {
 		f.store.StandDown()
@@ -107,6 +107,8 @@ func (f *File) wantsStandby() bool {
 	s, b := f.s, &f.standby
 	switch {
 	case f.state != sound || f.store == nil || f.behind() || s.loop.Draining():
+		return false
+	case f.standsBy() && f.owner.Role() == Leader && !f.worthKeeping():
 		return false
 	case f.standsBy() && f.prepared():
 		return !b.rehearsed || f.pending-b.stoodBy > s.standbyStep()/8
@@ -158,7 +160,7 @@ func (s *Scheduler) startStandby() bool {
 }
 
 func (f *File) standBy(kind job) {
-	s, b, store := f.s, &f.standby, f.store
+	s, b, store := f.s, &f.standby, f.open()
 	if kind == sweepJob {
 		*b = standby{sweepAt: s.loop.Now() + sweepAgain}
 	}
