@@ -7,6 +7,7 @@ leave a silent node, and needs no thread while all goes well.
 import http.client
 import io
 import os
+import re
 import select
 import socket
 import ssl
@@ -201,7 +202,27 @@ class Exchange:
         return secure
 
 
+_PLAIN_HEAD = re.compile(rb"HTTP/1\.1 200 OK\r\n((?:[\w-]+: [!-~][ -~]*\r\n)+)\r\n")
+
+
 class _Response(http.client.HTTPResponse):
+    _plain: dict[str, str] | None = None  # the headers, if the base has not read them
+
+    def begin(self) -> None:
+        """Reads the usual head by itself. The base's parser is that of mail, and takes a third of a small call's time."""
+        if head := _PLAIN_HEAD.match(self.fp.peek()):
+            lines = head[1].decode().splitlines()
+            headers = {name.lower(): value for name, value in (line.split(": ", 1) for line in lines)}
+            length = headers.get("content-length", "")
+            if len(headers) == len(lines) and length.isdecimal() and "transfer-encoding" not in headers and "connection" not in headers:
+                self.fp.read(head.end())
+                self._plain, self.status, self.length, self.chunked, self.will_close = headers, 200, int(length), False, False
+                return
+        super().begin()
+
+    def getheader(self, name: str, default: Any = None) -> Any:
+        return super().getheader(name, default) if self._plain is None else self._plain.get(name.lower(), default)
+
     def flush(self) -> None:
         """The base's fails aloud if the collector has closed its reader first."""
 
