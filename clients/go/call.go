@@ -112,14 +112,10 @@ func (c *call) run(ctx context.Context) (served *reply, _ *Error) {
 		timeout = time.After(c.client.config.Timeout)
 	}
 	if c.takesLock() {
-		entered := time.Now()
-		if !c.lockers.enter(ctx, timeout, c.noteHeldUp) {
-			return nil, nil
+		if hasPlace, err := c.awaitPlace(ctx, timeout); !hasPlace {
+			return nil, err
 		}
-		defer func() { c.lockers.leave(served != nil) }()
-		if c.givesUpAfter(c.lockers.overloadIn(time.Since(entered))) {
-			return nil, errOverBudget("too many transactions wait for the write lock")
-		}
+		defer func(placed time.Time) { c.lockers.leave(placed, served != nil) }(time.Now())
 	}
 	// An attempt starts when next is due, the scout is back, or a pause is over and the budget allows.
 	var next, paused <-chan time.Time

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,49 +19,66 @@ type line struct {
 	once   sync.Once
 	places chan struct{}
 
+	waiting atomic.Int64
+
 	mu                 sync.Mutex
-	moved, movingSince time.Time // when a call was last served, and the first since a standstill
+	moved, movingSince time.Time     // when a call was last served, and the first since a standstill
+	each               time.Duration // for how long the last few have had their places
 }
 
-// enter reports whether the call has got a place in time. It must then leave.
-func (l *line) enter(ctx context.Context, timeout <-chan time.Time, noteHeldUp func()) bool {
+// awaitPlace returns neither if the time is up. A call that has got a place must leave it.
+func (c *call) awaitPlace(ctx context.Context, timeout <-chan time.Time) (hasPlace bool, _ *Error) {
+	const why = "too many transactions wait for the write lock"
+	l, entered := &c.lockers, time.Now()
 	l.once.Do(func() { l.places = make(chan struct{}, maxBegins) })
 	select {
 	case l.places <- struct{}{}:
-		return true
+		return true, nil
 	default:
-		noteHeldUp()
+	}
+	c.noteHeldUp()
+	ahead := l.waiting.Add(1)
+	defer l.waiting.Add(-1)
+	if each, _ := l.movement(); c.givesUpAfter(2 * each * time.Duration(ahead) / maxBegins) { // so that few give up later
+		return false, errOverBudget(why)
 	}
 	select {
 	case l.places <- struct{}{}:
-		return true
 	case <-timeout:
+		return false, nil
 	case <-ctx.Done():
+		return false, nil
 	}
-	return false
+	if _, moving := l.movement(); c.givesUpAfter(min(time.Since(entered), moving)) {
+		<-l.places
+		return false, errOverBudget(why)
+	}
+	return true, nil
 }
 
-func (l *line) leave(served bool) {
+// leave takes when the call got its place.
+func (l *line) leave(placed time.Time, served bool) {
 	if served {
 		l.mu.Lock()
-		if time.Since(l.moved) > awayAfter {
-			l.movingSince = time.Now()
+		now := time.Now()
+		if now.Sub(l.moved) > awayAfter {
+			l.movingSince, l.each = now, 0
 		}
-		l.moved = time.Now()
+		l.moved, l.each = now, (3*l.each+min(now.Sub(placed), now.Sub(l.movingSince)))/4
 		l.mu.Unlock()
 	}
 	<-l.places
 }
 
-// overloadIn returns how much of a wait that ends now was for overload. A line that stands still waits for a long
-// transaction, or for a leader.
-func (l *line) overloadIn(wait time.Duration) time.Duration {
+// movement returns how long a call keeps its place, and for how long the line has moved. Both are zero for one that
+// stands still: that waits for a long transaction, or for a leader, which is no overload.
+func (l *line) movement() (each, moving time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Since(l.moved) > awayAfter {
-		return 0
+		return 0, 0
 	}
-	return min(wait, time.Since(l.movingSince))
+	return l.each, time.Since(l.movingSince)
 }
 
 // takesLock reports whether the request begins a transaction with the write lock.

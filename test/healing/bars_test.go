@@ -12,36 +12,37 @@ import (
 const (
 	// quick bounds a refusal, the p99 beside a flood, and that of a load which is otherwise far quicker.
 	quick = 150 * time.Millisecond
-	// The usual load is watched for so long before a trouble, and after it. step is the grain of what is reported.
-	before, after, step = 10 * time.Second, 30 * time.Second, 5 * time.Second
+	// The usual load is watched for so long before a trouble, and again once it must be normal. step is the grain of what is reported.
+	watched, step = 10 * time.Second, 5 * time.Second
 )
 
 // A verdict holds what was seen of one trouble against the bars.
 type verdict struct {
 	*testing.T
 	usual        []*stream
-	began, ended time.Time       // the trouble
+	began, ended time.Time // the trouble
+	normalAfter  time.Duration
 	refusals     []time.Duration // meanwhile, in order
 }
 
 // observe causes a trouble, and logs how the calls fared.
-func observe(t *testing.T, tr *trial, usual []*stream, cause func()) *verdict {
-	v := &verdict{T: t, usual: usual}
+func observe(t *testing.T, tr *trial, usual []*stream, normalAfter time.Duration, cause func()) *verdict {
+	v := &verdict{T: t, usual: usual, normalAfter: normalAfter}
 	stopScraping := scrape(t, tr)
-	time.Sleep(before)
+	time.Sleep(watched)
 	tr.takeRefusals()
 	attempts := tr.attempts.Load()
 	v.began = time.Now()
 	cause()
 	v.ended, v.refusals, attempts = time.Now(), tr.takeRefusals(), tr.attempts.Load()-attempts
 	slices.Sort(v.refusals)
-	time.Sleep(after + time.Second)
+	time.Sleep(normalAfter + watched + time.Second)
 	stopScraping()
 	t.Logf("meanwhile: %.0f attempts a second, and %d refusals for overload (p50 %v, p99 %v)", float64(attempts)/v.ended.Sub(v.began).Seconds(),
 		len(v.refusals), percentile(v.refusals, 50), percentile(v.refusals, 99))
 	for _, s := range tr.streams {
 		calls := s.record()
-		for from := v.began.Add(-before); from.Before(v.ended.Add(after - step/2)); from = from.Add(step) {
+		for from := v.began.Add(-watched); from.Before(v.ended.Add(normalAfter + watched - step/2)); from = from.Add(step) {
 			if w := windowOf(calls, from, from.Add(step)); w.begun > 0 {
 				t.Logf("%s from %3.0f s: %v", s.name, from.Sub(v.began).Seconds(), w)
 			}
@@ -88,12 +89,11 @@ func (v *verdict) ofBurst() {
 		bar(v.T, share >= 0.8, "%s: %.0f%% of what holds is served, of %.0f%% offered", s.name, 100*share, 100*float64(w.begun)/w.seconds/s.holds)
 	}
 	bar(v.T, percentile(v.refusals, 99) < quick, "99%% of the refusals take %v", percentile(v.refusals, 99))
-	v.isNormalAfter(10 * time.Second)
+	v.isNormalAgain()
 }
 
 func (v *verdict) ofOutage() {
-	const limit = 20 * time.Second
-	v.isNormalAfter(limit)
+	v.isNormalAgain()
 	for _, s := range v.usual {
 		var cleared time.Duration
 		for _, r := range s.record() {
@@ -103,7 +103,7 @@ func (v *verdict) ofOutage() {
 				cleared = max(cleared, r.ended.Sub(v.ended))
 			}
 		}
-		bar(v.T, cleared < limit, "%s: the backlog lasts %v", s.name, cleared.Round(100*time.Millisecond))
+		bar(v.T, cleared < v.normalAfter, "%s: the backlog lasts %v", s.name, cleared.Round(100*time.Millisecond))
 	}
 }
 
@@ -112,13 +112,13 @@ func (v *verdict) ofFlood() {
 	bar(v.T, w.isWithin(quick), "the others: %v", w)
 }
 
-// isNormalAfter requires that from then on 99% of the new calls succeed, within twice their earlier p99 if that is not quick.
-func (v *verdict) isNormalAfter(limit time.Duration) {
+// isNormalAgain requires that 99% of the new calls succeed, within twice their earlier p99 if that is not quick.
+func (v *verdict) isNormalAgain() {
 	for _, s := range v.usual {
-		calls, end := s.record(), v.ended.Add(after)
-		normal := max(quick, 2*percentile(windowOf(calls, v.began.Add(-before), v.began).times, 99))
+		calls, end := s.record(), v.ended.Add(v.normalAfter+watched)
+		normal := max(quick, 2*percentile(windowOf(calls, v.began.Add(-watched), v.began).times, 99))
 		var since time.Duration
-		for since < limit && !windowOf(calls, v.ended.Add(since), end).isWithin(normal) {
+		for since < v.normalAfter && !windowOf(calls, v.ended.Add(since), end).isWithin(normal) {
 			since += time.Second
 		}
 		w := windowOf(calls, v.ended.Add(since), end)

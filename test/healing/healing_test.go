@@ -23,27 +23,29 @@ var mixes = []struct {
 type trouble struct {
 	name    string
 	seconds size // it is left out of a form that has none
-	cause   func(t *testing.T, tr *trial, streams []*stream, length time.Duration)
-	judge   func(*verdict)
+	cause   func(tr *trial, streams []*stream, length time.Duration)
+	// normalAfter is how soon after its end the usual load must be as before.
+	normalAfter time.Duration
+	judge       func(*verdict)
 }
 
 var troubles = []trouble{
-	{"burst", size{6, 30}, burst, (*verdict).ofBurst},
-	{"outage", size{5, 40}, outage, (*verdict).ofOutage},
-	{"flood", size{0, 20}, flood, (*verdict).ofFlood},
+	{"burst", size{6, 30}, burst, 10 * time.Second, (*verdict).ofBurst},
+	{"outage", size{5, 40}, outage, 20 * time.Second, (*verdict).ofOutage},
+	{"flood", size{0, 20}, flood, 0, (*verdict).ofFlood},
 }
 
 // usualShare is that of what holds. The small form shares its CPUs, so that much less may hold later than at first.
 func usualShare() float64 { return float64(size{15, 50}.get()) / 100 }
 
-func burst(t *testing.T, _ *trial, streams []*stream, length time.Duration) {
+func burst(_ *trial, streams []*stream, length time.Duration) {
 	for _, s := range streams {
-		defer s.offer(t.Context(), (5-usualShare())*s.holds, len(s.dbs))()
+		defer s.offer((5-usualShare())*s.holds, len(s.dbs))()
 	}
 	time.Sleep(length)
 }
 
-func outage(_ *testing.T, tr *trial, _ []*stream, length time.Duration) {
+func outage(tr *trial, _ []*stream, length time.Duration) {
 	harness.Kill(tr.Nodes...)
 	time.Sleep(length)
 	for _, n := range tr.Nodes {
@@ -52,9 +54,9 @@ func outage(_ *testing.T, tr *trial, _ []*stream, length time.Duration) {
 }
 
 // flood offers one database five times what its leader holds.
-func flood(t *testing.T, _ *trial, streams []*stream, length time.Duration) {
+func flood(_ *trial, streams []*stream, length time.Duration) {
 	for _, s := range streams {
-		defer s.offer(t.Context(), 5*s.holds/nodeCount, 1)()
+		defer s.offer(5*s.holds/nodeCount, 1)()
 	}
 	time.Sleep(length)
 }
@@ -70,8 +72,8 @@ func TestTheClusterHeals(t *testing.T) {
 			for _, l := range mix.loads {
 				s := tr.add(l)
 				if s.holds = *holds; s.holds == 0 {
-					s.measure(t.Context(), time.Duration(size{0, 2}.get())*time.Second) // which opens connections and databases
-					s.holds = s.measure(t.Context(), time.Duration(size{500, 8000}.get())*time.Millisecond)
+					s.measure(time.Duration(size{0, 2}.get()) * time.Second) // which opens connections and databases
+					s.holds = s.measure(time.Duration(size{500, 6000}.get()) * time.Millisecond)
 				}
 				t.Logf("%.1f %s a second hold", s.holds, s.name)
 				s.holds /= float64(len(mix.loads))
@@ -95,13 +97,13 @@ func (tb trouble) run(t *testing.T, tr *trial, streams []*stream) {
 			usual[0].holds = 600
 		}
 		for _, s := range usual {
-			defer s.offer(t.Context(), usualShare()*s.holds, len(s.dbs))()
+			defer s.offer(usualShare()*s.holds, len(s.dbs))()
 		}
 		length := time.Duration(tb.seconds.get()) * time.Second
 		if *full {
-			tb.judge(observe(t, tr, usual, func() { tb.cause(t, tr, streams, length) }))
+			tb.judge(observe(t, tr, usual, tb.normalAfter, func() { tb.cause(tr, streams, length) }))
 		} else {
-			tb.cause(t, tr, streams, length)
+			tb.cause(tr, streams, length)
 		}
 		ended := time.Now()
 		for _, s := range usual {

@@ -38,7 +38,7 @@ func (r record) succeeded() bool { return !r.ended.IsZero() && r.err == nil }
 var errNotMade = fmt.Errorf("the test has too many calls under way: %w", flotilla.ErrNotApplied)
 
 // begin records a call, and returns what makes it.
-func (s *stream) begin(ctx context.Context, database int, due time.Time) func() {
+func (s *stream) begin(database int, due time.Time) func() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ref, isTooMany := len(s.calls), s.underWay.Add(1) > int64(s.most.get())
@@ -47,7 +47,7 @@ func (s *stream) begin(ctx context.Context, database int, due time.Time) func() 
 		defer s.underWay.Add(-1)
 		err := errNotMade
 		if !isTooMany {
-			err = s.call(ctx, s.dbs[database], ref)
+			err = s.call(context.Background(), s.dbs[database], ref)
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -62,13 +62,13 @@ func (s *stream) record() []record {
 }
 
 // measure returns how many calls a second succeed, if each caller waits for its last.
-func (s *stream) measure(ctx context.Context, length time.Duration) float64 {
+func (s *stream) measure(length time.Duration) float64 {
 	began, before := time.Now(), len(s.record())
 	var callers sync.WaitGroup
 	for range s.callers {
 		callers.Go(func() {
 			for first := true; first || time.Since(began) < length; first = false {
-				s.begin(ctx, rand.N(len(s.dbs)), time.Now())()
+				s.begin(rand.N(len(s.dbs)), time.Now())()
 			}
 		})
 	}
@@ -78,13 +78,13 @@ func (s *stream) measure(ctx context.Context, length time.Duration) float64 {
 }
 
 // offer begins calls at an even rate, whatever becomes of them, on the first so many databases, until it is stopped.
-func (s *stream) offer(ctx context.Context, rate float64, databases int) (stop func()) {
+func (s *stream) offer(rate float64, databases int) (stop func()) {
 	var stopped atomic.Bool
 	var offering sync.WaitGroup
 	offering.Go(func() {
 		for due := time.Now(); !stopped.Load(); time.Sleep(time.Millisecond) {
 			for ; !due.After(time.Now()) && !stopped.Load(); due = due.Add(time.Duration(float64(time.Second) / rate)) {
-				go s.begin(ctx, rand.N(databases), due)()
+				go s.begin(rand.N(databases), due)()
 			}
 		}
 	})

@@ -4,7 +4,7 @@ import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
 import { Cursor } from "./cursor.js";
 import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
 import { fitsHeader, headersFor, type Answer, type Exchange } from "./http.js";
-import { Line, MAX_BEGINS, takesLock } from "./line.js";
+import { Line, MAX_BEGINS, takesLock, type Place } from "./line.js";
 import { decode, encode, failed, kinds, type Reply, type Request } from "./request.js";
 
 export interface Database {
@@ -43,25 +43,27 @@ async function sendInLine(database: Database, request: Request, token: string, s
   const { name, cluster: { lines, budget } } = database;
   const line = lines.get(name) ?? new Line(MAX_BEGINS, budget);
   lines.set(name, line);
-  const leave = (reply?: Reply): void => {
-    line.leave(reply);
-    if (line.isEmpty) lines.delete(name);
+  const leave = (place: Place, reply?: Reply): void => {
+    line.leave(place, reply);
+    if (line.isEmpty && lines.get(name) === line) lines.delete(name);
   };
-  const turn = line.enter();
-  let givesUp: boolean;
-  try {
-    givesUp = turn !== undefined && (await inTime(turn, database, since));
-  } catch (cause) {
-    void turn?.then(() => leave());
-    const message = `waiting for the write lock: ${describe(cause)}`;
-    return failed({ code: "NOT_APPLIED", message, outcome: "not_applied", retryable: true, key: request.key });
+  let place = line.enter(performance.now());
+  if (place instanceof Promise) {
+    const turn = place;
+    try {
+      place = await inTime(turn, database, since);
+    } catch (cause) {
+      void turn.then(leave);
+      const message = `waiting for the write lock: ${describe(cause)}`;
+      return failed({ code: "NOT_APPLIED", message, outcome: "not_applied", retryable: true, key: request.key });
+    }
   }
+  if (place === undefined) return failed({ ...overBudget("too many transactions wait for the write lock"), key: request.key });
   let reply: Reply | undefined;
   try {
-    if (givesUp) return failed({ ...overBudget("too many transactions wait for the write lock"), key: request.key });
     return (reply = await send(database, request, token, since));
   } finally {
-    leave(reply);
+    leave(place, reply);
   }
 }
 

@@ -197,16 +197,17 @@ export class Client implements LibsqlClient {
   async #call(request: Request): Promise<Reply> {
     const since = performance.now();
     // This needs no timer, since those who have the slots were made earlier, and so run out of time earlier.
-    const turn = this.#slots.enter();
+    const turn = this.#slots.enter(since);
+    const slot = turn instanceof Promise ? await turn : turn;
+    if (slot === undefined) return failed({ ...overBudget("the client's other calls left it no turn"), key: request.key });
     let reply: Reply | undefined;
     try {
-      if (turn !== undefined && (await turn)) return failed({ ...overBudget("the client's other calls left it no turn"), key: request.key });
       const { timeout } = this.#database;
-      if (turn === undefined || performance.now() - since < timeout) return (reply = await call(this.#database, request, since));
+      if (slot - since < timeout) return (reply = await call(this.#database, request, since));
       const message = `gave up after ${timeout} ms, in which the client's other calls left it no turn`;
       return failed({ code: NO_ANSWER, message, outcome: "not_applied", retryable: true, key: request.key });
     } finally {
-      this.#slots.leave(reply);
+      this.#slots.leave(slot, reply);
     }
   }
 }

@@ -10,14 +10,19 @@ export const MAX_BEGINS = 4;
 export const takesLock = ({ kind, steps }: Request): boolean =>
   kind === kinds.begin && steps.some((s) => mayWrite(s) || (s.verb === "begin" && /IMMEDIATE/i.test(s.sql)));
 
+/** When a call got its place, which it must leave, or undefined if it is to give up. */
+export type Place = number | undefined;
+
 export class Line {
   #taken = 0;
   /** By consecutive numbers, from #first. */
-  readonly #waiting = new Map<number, () => void>();
+  readonly #waiting = new Map<number, { entered: number; resolve: (place: Place) => void }>();
   #first = 0;
   /** When a call was last served while others waited, and the first since a standstill. */
   #moved = -Infinity;
   #movingSince = -Infinity;
+  /** For how long the last few have had their places. */
+  #each = 0;
 
   constructor(
     readonly places: number,
@@ -28,31 +33,36 @@ export class Line {
     return this.#taken === 0;
   }
 
-  /** Returns nothing if a place is free, and else the call's turn, which says whether it is to give up. Either way it must leave. */
-  enter(): Promise<boolean> | undefined {
-    if (this.#taken < this.places) return void this.#taken++;
-    const entered = performance.now();
+  /** A line that stands still waits for a long transaction, or for a leader, which is no overload. */
+  #isTooLong(now: number, wait: number): boolean {
+    return now - this.#moved <= AWAY_AFTER && this.budget.isTooLong(wait);
+  }
+
+  enter(now: number): Place | Promise<Place> {
+    if (this.#taken < this.places) {
+      this.#taken++;
+      return now;
+    }
     this.budget.count(1, 0);
-    return new Promise((resolve) => this.#waiting.set(this.#first + this.#waiting.size, () => resolve(this.#wasTooLong(entered))));
+    const expected = (this.#each * (this.#waiting.size + 1)) / this.places;
+    if (this.#isTooLong(now, 2 * expected)) return undefined; // so that few give up later
+    return new Promise((resolve) => this.#waiting.set(this.#first + this.#waiting.size, { entered: now, resolve }));
   }
 
   /** Takes the call's reply, if it was sent. */
-  leave(reply?: Reply): void {
-    const next = this.#waiting.get(this.#first);
-    if (next === undefined) return void this.#taken--;
-    this.#waiting.delete(this.#first++);
+  leave(place: Place, reply?: Reply): void {
+    if (place === undefined) return;
+    if (this.#waiting.size === 0) return void this.#taken--;
+    const now = performance.now();
     if (reply !== undefined && (reply.failure?.code.startsWith("SQL") ?? true)) {
-      const now = performance.now();
-      if (now - this.#moved > AWAY_AFTER) this.#movingSince = now;
-      this.#moved = now;
+      if (now - this.#moved > AWAY_AFTER) [this.#movingSince, this.#each] = [now, 0];
+      [this.#moved, this.#each] = [now, (3 * this.#each + now - Math.max(place, this.#movingSince)) / 4];
       this.budget.count(0, 1);
     }
-    next();
-  }
-
-  /** A line that stands still waits for a long transaction, or for a leader, which is no overload. */
-  #wasTooLong(entered: number): boolean {
-    const now = performance.now();
-    return now - this.#moved <= AWAY_AFTER && this.budget.isTooLong(now - Math.max(entered, this.#movingSince));
+    for (let next; (next = this.#waiting.get(this.#first)) !== undefined; next.resolve(undefined)) {
+      this.#waiting.delete(this.#first++);
+      if (!this.#isTooLong(now, now - Math.max(next.entered, this.#movingSince))) return next.resolve(now);
+    }
+    this.#taken--;
   }
 }
