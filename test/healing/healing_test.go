@@ -7,6 +7,8 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
+const nodeCount = 3
+
 var mixes = []struct {
 	name  string
 	loads []*load
@@ -67,7 +69,7 @@ func TestTheClusterHeals(t *testing.T) {
 			if !*full {
 				t.Parallel()
 			}
-			tr := newTrial(t)
+			tr := newTrial(t, nodeCount, nodeCount)
 			var streams []*stream
 			for _, l := range mix.loads {
 				s := tr.add(l)
@@ -105,13 +107,17 @@ func (tb trouble) run(t *testing.T, tr *trial, streams []*stream) {
 		} else {
 			tb.cause(tr, streams, length)
 		}
-		ended := time.Now()
-		for _, s := range usual {
-			for err := s.hasHealed(ended); err != nil; err = s.hasHealed(ended) {
-				if time.Sleep(200 * time.Millisecond); time.Since(ended) > harness.Patience || tr.Crashed() {
-					t.Fatalf("the cluster has not healed: %v", err)
-				}
+		awaitHealing(t, tr, usual)
+	})
+}
+
+func awaitHealing(t *testing.T, tr *trial, usual []*stream) {
+	ended := time.Now()
+	for _, s := range usual {
+		for err := s.hasHealed(ended); err != nil; err = s.hasHealed(ended) {
+			if time.Sleep(200 * time.Millisecond); time.Since(ended) > harness.Patience || tr.Crashed() {
+				t.Fatalf("the cluster has not healed: %v", err)
 			}
 		}
-	})
+	}
 }

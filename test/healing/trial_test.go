@@ -25,8 +25,6 @@ var (
 	nodeFlags = flag.String("node-flags", "", "more flags for the nodes")
 )
 
-const nodeCount = 3
-
 var allCPUs = local.AllowedCPUs()
 
 // A trial is a cluster, a client of it, and that client's streams.
@@ -48,17 +46,21 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newTrial(t *testing.T) *trial {
+// newTrial has so many nodes share so many CPUs.
+func newTrial(t *testing.T, nodes, cpus int) *trial {
+	if *full && len(allCPUs) <= cpus {
+		t.Skipf("it needs more than %d CPUs", cpus)
+	}
 	machines := &local.Machines{Hardware: local.Hardware{Memory: 3 << 30}}
 	t.Cleanup(func() { must(t, machines.Close()) })
-	tr := &trial{t: t, Cluster: harness.Prepare(t, harness.Options{Nodes: nodeCount, OneCPU: !*full, Flags: strings.Fields(*nodeFlags)})}
+	tr := &trial{t: t, Cluster: harness.Prepare(t, harness.Options{Nodes: nodes, OneCPU: !*full, Flags: strings.Fields(*nodeFlags)})}
 	var urls []string
 	for i, n := range tr.Nodes {
 		if *full {
-			must(t, local.Pin(os.Getpid(), allCPUs[nodeCount:]))
+			must(t, local.Pin(os.Getpid(), allCPUs[cpus:]))
 			m, err := machines.Add(n.Name)
 			must(t, err)
-			n.Launch = func(cmd *exec.Cmd) error { return m.Start(cmd, allCPUs[i:i+1]) }
+			n.Launch = func(cmd *exec.Cmd) error { return m.Start(cmd, allCPUs[i%cpus:][:1]) }
 		}
 		n.Start()
 		urls = append(urls, n.URL)
@@ -102,11 +104,11 @@ func (tr *trial) forEach(count int, do func(i int, at *harness.Node) error) erro
 	errs := make([]error, count)
 	var next atomic.Int64
 	var workers sync.WaitGroup
-	for range 3 * nodeCount {
+	for range 9 {
 		workers.Go(func() {
 			for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
 				for began := time.Now(); time.Since(began) < harness.Patience; time.Sleep(100 * time.Millisecond) {
-					if errs[i] = do(i, tr.Nodes[i%nodeCount]); !harness.Refused(errs[i]) {
+					if errs[i] = do(i, tr.Nodes[i%len(tr.Nodes)]); !harness.Refused(errs[i]) {
 						break
 					}
 				}
