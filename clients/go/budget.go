@@ -33,7 +33,11 @@ const (
 	// A database counts as away after longer than any failover, and then gets a repeat every awayGap.
 	awayAfter, awayGap = 3 * time.Second, 100 * time.Millisecond
 
-	// A larger body waits for a node's consent, if that is likely to refuse it.
+	// After a refusal for overload, another node would only pass the call on. Yet one attempt in so many goes there,
+	// since the node that refuses may have lost its cluster.
+	elsewhereEvery = 3
+
+	// A larger body waits for a node's consent, if that is likely to refuse it, and is not sent twice for a mere stall.
 	largeBody = 256 << 10
 )
 

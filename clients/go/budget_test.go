@@ -178,3 +178,44 @@ func TestTheTroubleOfOneDatabaseSlowsNoFailoverOfAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedCallStaysAtItsLeaderUnlessThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{leader: "a", listed: []string{"a", "b"}}
+		l, db := connect(t, script(delivered, func(l *link, r *http.Request, body []byte, deliver func() []byte) (*http.Response, error) {
+			if r.URL.Host == "a" {
+				return overloaded(l, r, body, deliver)
+			}
+			return respond(200, deliver())
+		}), Config{WrapTransport: c.wrap})
+		writeAt(t, l, db, 0)
+		writeAt(t, l, db, 2*time.Second)
+		var hosts string
+		for _, r := range l.calls[1:] {
+			hosts += r.URL.Host
+		}
+		if hosts != "aaab" {
+			t.Errorf("its attempts went to %s", hosts)
+		}
+	})
+}
+
+func TestALargeBodyIsNotSentTwiceForAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, isBusy := &cluster{leader: "a", listed: []string{"a", "b"}}, new(atomic.Bool)
+		l, db := connect(t, script(delivered), Config{WrapTransport: func(next http.RoundTripper) http.RoundTripper {
+			return c.wrap(transportFunc(func(r *http.Request) (*http.Response, error) {
+				if r.URL.Host == "a" && isBusy.Load() {
+					time.Sleep(700 * time.Millisecond)
+				}
+				return next.RoundTrip(r)
+			}))
+		}})
+		writeAt(t, l, db, 0)
+		isBusy.Store(true)
+		_, err := db.Exec("INSERT ?", strings.Repeat("a", largeBody))
+		if check(t, err); l.attempts() != 2 {
+			t.Errorf("it took %d attempts", l.attempts()-1)
+		}
+	})
+}

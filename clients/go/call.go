@@ -190,9 +190,8 @@ func (c *call) patienceAt(n *node) time.Duration {
 	return c.patience * time.Duration(1+len(c.body)>>20) // once more for each MiB
 }
 
-// failedNode is nil after a refusal for overload, since another node would only pass the call on.
 func (c *call) failedNode() *node {
-	if c.last == nil || c.last.wait > 0 {
+	if c.last == nil || c.last.wait > 0 && c.failures%elsewhereEvery != 0 {
 		return nil
 	}
 	return c.last.node

@@ -69,10 +69,11 @@ func (s *nodes) look(n *node) bool {
 // If so many calls wait and none is answered, the node has stopped, and is not just far away and busy with a report.
 const manyWaiting = 32
 
-// noteStall asks for another attempt beside this one, unless that may have a read run twice. It needs nodes.mu.
+// noteStall asks for another attempt beside this one, unless that may have a read run twice, or add to what
+// keeps a busy node from answering. It needs nodes.mu.
 func (a *attempt) noteStall(hasStopped bool) {
 	c := a.call
-	if runsOnce := c.commits || a.connecting.Load() || hasStopped; runsOnce && c.patience > 0 && !a.toldOfStall {
+	if runsOnce := c.commits || a.connecting.Load() || hasStopped; runsOnce && c.patience > 0 && len(c.body) <= largeBody && !a.toldOfStall {
 		a.toldOfStall = true
 		select {
 		case c.stalled <- struct{}{}:

@@ -12,7 +12,7 @@ It is stated in [`clients/go/budget.go`](../../clients/go/budget.go), and is the
 
 | Part | Kept for each | Why |
 |---|---|---|
-| A refusal for overload has `Flotilla-Wait`, in milliseconds. The call waits 0.5 to 1.5 times that, doubling up to 2 s, and returns to the same leader | Call | Every 503 of 0.2 has `Retry-After`, also during a start, so that cannot mean overload. And a second is too long for a hiccup |
+| A refusal for overload has `Flotilla-Wait`, in milliseconds. The call waits 0.5 to 1.5 times that, doubling up to 2 s, and returns to the same leader, but for each third attempt, in case that is cut off | Call | Every 503 of 0.2 has `Retry-After`, also during a start, so that cannot mean overload. And a second is too long for a hiccup |
 | The budget is spent once, in each of four seconds on end, more calls were held up than one and a half times the held-up calls that were served | Client | A job of fixed size stops growing at once, and fixed workers are held up as often as they are served. Only an open stream of calls piles up |
 | While it is spent, overload holds a call for 3 s at most | Call | That bounds the backlog. A wait for a leader or a long transaction does not count, and a call that may have been applied goes on to find out |
 | While it is spent, a repeat after overload costs one of its database's successes, or else one goes each second | Database | Attempts fall to little more than one for each call, and a database that is well keeps its own repeats |

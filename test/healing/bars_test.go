@@ -1,8 +1,12 @@
 package healing
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"net/http"
+	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -25,6 +29,8 @@ type verdict struct {
 	refusals     []time.Duration // meanwhile, in order
 }
 
+var peakMemory = regexp.MustCompile(`VmHWM:.*`)
+
 // observe causes a trouble, and logs how the calls fared.
 func observe(t *testing.T, tr *trial, usual []*stream, normalAfter time.Duration, cause func()) *verdict {
 	v := &verdict{T: t, usual: usual, normalAfter: normalAfter}
@@ -40,6 +46,10 @@ func observe(t *testing.T, tr *trial, usual []*stream, normalAfter time.Duration
 	stopScraping()
 	t.Logf("meanwhile: %.0f attempts a second, and %d refusals for overload (p50 %v, p99 %v)", float64(attempts)/v.ended.Sub(v.began).Seconds(),
 		len(v.refusals), percentile(v.refusals, 50), percentile(v.refusals, 99))
+	for _, n := range tr.Nodes {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID())) // the harness reports one that has died
+		t.Logf("%s: %s", n, bytes.Join(bytes.Fields(peakMemory.Find(status)), []byte(" ")))
+	}
 	for _, s := range tr.streams {
 		calls := s.record()
 		for from := v.began.Add(-watched); from.Before(v.ended.Add(normalAfter + watched - step/2)); from = from.Add(step) {

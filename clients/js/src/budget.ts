@@ -15,6 +15,8 @@ const OVERLOAD_GAP = 1000;
 // A database counts as away after longer than any failover, and then gets a repeat every AWAY_GAP.
 export const AWAY_AFTER = 3000;
 const AWAY_GAP = 100;
+/** After a refusal for overload, another node would only pass the call on. Yet one attempt in so many goes there, since the node may have lost its cluster. */
+export const ELSEWHERE_EVERY = 3;
 /** A larger body waits for a node's consent, if that is likely to refuse it. */
 export const LARGE_BODY = 256 << 10;
 

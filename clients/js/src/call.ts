@@ -1,5 +1,5 @@
 // A call sends the same bytes, at any node, until their answer is definite.
-import { askedWait, LARGE_BODY, overBudget, overloadPause, pause } from "./budget.js";
+import { askedWait, ELSEWHERE_EVERY, LARGE_BODY, overBudget, overloadPause, pause } from "./budget.js";
 import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
 import { Cursor } from "./cursor.js";
 import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
@@ -130,7 +130,7 @@ class Call {
 
   start(): void {
     const { cluster, name } = this.database;
-    const avoid = this.#last?.wait === 0 ? this.#last.node : undefined; // after overload, another node would only pass the call on
+    const avoid = this.#last?.wait === 0 || this.#failures % ELSEWHERE_EVERY === 0 ? this.#last?.node : undefined;
     const node = cluster.pick(name, this.token, avoid);
     const isBlindRead = this.request.kind === kinds.read && cluster.reached && node !== cluster.leaders.get(name);
     this.#patience ??= isBlindRead ? BLIND_PATIENCE : this.request.kind.patience * (1 + ((this.#body?.length ?? 0) >> 20));

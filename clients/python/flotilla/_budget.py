@@ -19,6 +19,9 @@ _MAX_HOLD = 3.0
 _MAX_CREDIT, _OVERLOAD_GAP = 10, 1.0
 # A database counts as away after longer than any failover, and then gets a repeat every _AWAY_GAP.
 _AWAY_AFTER, _AWAY_GAP = 3.0, 0.1
+# After a refusal for overload, another node would only pass the call on. Yet one attempt in so many goes there,
+# since the node that refuses may have lost its cluster.
+ELSEWHERE_EVERY = 3
 # A larger body waits for a node's consent, if that is likely to refuse it.
 LARGE_BODY = 256 << 10
 

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from time import monotonic, monotonic_ns, sleep
 
-from ._budget import LARGE_BODY, asked_wait, over_budget, overload_pause, pause
+from ._budget import ELSEWHERE_EVERY, LARGE_BODY, asked_wait, over_budget, overload_pause, pause
 from ._cluster import MAX_SILENCE, Cluster, Node, in_background
 from ._errors import NO_ANSWER, Failure, Outcome, answered
 from ._http import Exchange, fits_header, headers_for
@@ -196,9 +196,8 @@ class _Call:
             return
         self.sent |= attempt.sent
         self.doubt |= failure.outcome is Outcome.UNKNOWN
-        self.last_node = None if failure.wait else attempt.node  # after overload, another node would only pass the call on
-        self.last_failure = failure
-        self.failures += 1
+        self.last_failure, self.failures = failure, self.failures + 1
+        self.last_node = None if failure.wait and self.failures % ELSEWHERE_EVERY else attempt.node
         self.strangers += failure.stranger and attempt.node.given
         if failure.code == NO_ANSWER:
             self.cluster.note_failure(attempt.node)
