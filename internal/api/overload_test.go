@@ -1,11 +1,8 @@
 package api
 
 import (
-	"bufio"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -56,27 +53,4 @@ func TestACallIsGoneOnceItsClientHangsUp(t *testing.T) {
 			}
 		}
 	}
-}
-
-// These clients send no more than the start of their bodies, so any answer has come without reading them.
-func TestAFloodOfLargeBodiesIsRefusedUnread(t *testing.T) {
-	f := start(t, Options{})
-	head := fmt.Sprintf("POST /db/a/v2/pipeline HTTP/1.1\r\nHost: a\r\n%s: test\r\nContent-Length: %d\r\n\r\n", admission.ClientHeader, admission.DefaultMaxBody)
-	answers := make(chan *http.Response, 1)
-	await := func(conn net.Conn) {
-		if r, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
-			select {
-			case answers <- r:
-			default:
-			}
-		}
-	}
-	for len(answers) == 0 {
-		go await(f.connect(head + strings.Repeat(" ", admission.Small)))
-		time.Sleep(10 * time.Millisecond)
-	}
-	if r := <-answers; r.StatusCode != http.StatusServiceUnavailable || r.Header.Get(admission.WaitHeader) == "" {
-		t.Errorf("got %s, %v", r.Status, r.Header)
-	}
-	f.expect(f.do("POST /db/a/v2/pipeline", text(emptyCall)), http.StatusOK, "results")
 }

@@ -19,6 +19,6 @@ So turns stayed late, small calls were refused too, and the clients sent each bo
 - A refusal decodes no long value, and an outline skips arguments at the speed of memory.
 
 **Tests.** `admission.TestABurstOfUploadsIsWorkedOffAndAFloodRefusedAtOnce`, `admission.TestSlowUploadsKeepNobodyOut`, `admission.TestRefusalsAreHeldBackOnlyWhenTheyWouldTakeMuch`,
-`api.TestAFloodOfLargeBodiesIsRefusedUnread`, `hrana.TestARefusalNeedsNoLongValue`.
+`admission.TestASurplusBodyIsRefusedUnread`, `hrana.TestARefusalNeedsNoLongValue`.
 
 **Cost.** A refusal that is held back can take up to 15 s. Bodies of unknown size, and WebSocket messages, are not refused unread: they wait, since a refusal would end their socket.

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -104,5 +105,40 @@ func TestRefusalsAreHeldBackOnlyWhenTheyWouldTakeMuch(t *testing.T) {
 		if rate := 1000 * upload / time.Since(began).Seconds(); rate > 1.1*refusalRate {
 			t.Errorf("a client that repeats at once is refused %.0f bytes a second", rate)
 		}
+	})
+}
+
+// countedBody is a body that counts what is read of it.
+type countedBody struct{ read int }
+
+func (s *countedBody) Read(p []byte) (int, error) {
+	s.read += len(p)
+	return len(p), nil
+}
+
+func TestASurplusBodyIsRefusedUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Controller{maxBody: DefaultMaxBody, bodies: newBudget(DefaultBudget, DefaultBudget, nil), intake: intake{cpus: 1}}
+		var others sync.WaitGroup
+		for range longLine / upload {
+			others.Go(func() { g.intake.enter("other", upload, false).arrived(upload) })
+		}
+		time.Sleep(standsAfter)
+		for _, unsent := range []bool{false, true} {
+			var body countedBody
+			r, most := io.Reader(&body), Small
+			if unsent {
+				r, most = Unsent{r}, 0
+			}
+			start, _, p := g.ReadBody(Grant{}, r, upload)
+			if p == nil {
+				t.Fatal("it was taken")
+			}
+			if refusal := g.Refuse(&Exchange{Body: start, OwnClient: true}, r); refusal.Problem == nil || refusal.Pause == 0 || body.read > most {
+				t.Errorf("got %+v after %d bytes", refusal, body.read)
+			}
+		}
+		others.Wait()
+		time.Sleep(workTime)
 	})
 }
