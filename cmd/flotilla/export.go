@@ -135,12 +135,12 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 }
 
 func (r *remote) addTo(ctx context.Context, set *exports.Set, db cluster.Ref) (size int64, kept bool, _ error) {
-	return set.Add(db.Name, db.ID, r.snapshot(ctx, db), func() (exports.Suspension, error) {
+	return set.Add(db.Name, db.ID, r.snapshot(ctx, db), func() (exports.Restrictions, error) {
 		d, err := r.Describe(ctx, db.Name)
 		if err == nil && d.Leader == "" {
 			err = errors.New("it has no leader to say whether it is suspended")
 		}
-		return exports.Suspension{Suspended: d.Suspended, WritesOnly: d.WritesOnly}, err
+		return exports.Restrictions{Suspended: d.Suspended, WritesOnly: d.WritesOnly, MaxSize: d.MaxSize}, err
 	})
 }
 

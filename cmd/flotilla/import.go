@@ -52,8 +52,8 @@ func dbImport(r *remote) *cobra.Command {
 needs room for the database in the temporary directory.
 
 Given a directory, it creates a database NAME from each NAME.db in it. Files from 'db export --all'
-are checked against their manifest. A database that was suspended, or held from migrations, is so
-again, and the migrations that were withdrawn stay so.
+are checked against their manifest. A database that was suspended, limited in size or held from
+migrations is so again, and the migrations that were withdrawn stay so.
 
 A database gets the cluster's migrations that its file lacks. So a file from elsewhere, which has
 no record of them, needs --applied-through with the last that it has had, or none.
@@ -220,14 +220,14 @@ func (im *importer) create(ctx context.Context, name string, source *exports.Sou
 	case err != nil:
 		return copySummary{}, err
 	}
-	return copySummary{Copied: 1, Bytes: source.Size()}, im.restoreSuspension(ctx, name, source)
+	return copySummary{Copied: 1, Bytes: source.Size()}, im.restoreRestrictions(ctx, name, source)
 }
 
 // compare settles the import of a database that exists, perhaps from an earlier run.
 func (im *importer) compare(ctx context.Context, name string, source *exports.Source,
 ) (copySummary, error) {
 	if im.skipExisting {
-		was, _ := source.Suspension(name)
+		was, _ := source.Restrictions(name)
 		return im.skip(ctx, name, was)
 	}
 	switch same, err := im.matches(ctx, name, source); {
@@ -240,7 +240,7 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 		return copySummary{}, errors.New("the database exists and differs from the file, and " +
 			"an import replaces none; to keep it as it is, add --skip-existing")
 	}
-	return copySummary{Present: 1}, im.restoreSuspension(ctx, name, source)
+	return copySummary{Present: 1}, im.restoreRestrictions(ctx, name, source)
 }
 
 // matches allows for the feeds of both clusters, and for the record that --applied-through has added.
@@ -290,7 +290,7 @@ func (im *importer) importAll(ctx context.Context, dir string) error {
 			_, exists := slices.BinarySearch(existing, name)
 			switch {
 			case exists && im.skipExisting:
-				return im.skip(ctx, name, manifest.SuspensionOf(name))
+				return im.skip(ctx, name, manifest.RestrictionsOf(name))
 			case manifest != nil && !manifest.Lists(name):
 				return copySummary{}, fmt.Errorf("its file is not in %s", exports.ManifestName)
 			}

@@ -3,39 +3,62 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/exports"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // Besides its files, an export or a salvage has what the cluster kept from them: suspensions, withdrawals and holds.
+// An export has size limits too.
 
-// restoreSuspension is for a database that this run or an earlier one has imported. The one that was exported stays as it is.
-func (im *importer) restoreSuspension(ctx context.Context, name string, source *exports.Source) error {
-	was, exported := source.Suspension(name)
+// restoreRestrictions is for a database that this run or an earlier one has imported. The one that was exported stays as it is.
+func (im *importer) restoreRestrictions(ctx context.Context, name string, source *exports.Source) error {
+	was, exported := source.Restrictions(name)
 	if salvaged := im.suspensions[name]; salvaged != membership.NotSuspended {
-		was = exports.Suspension{Suspended: true, WritesOnly: salvaged == membership.WritesSuspended}
+		was.Suspended, was.WritesOnly = true, salvaged == membership.WritesSuspended
 	}
-	if !was.Suspended {
+	if was == (exports.Restrictions{}) {
 		return nil
 	}
 	db, err := im.Identify(ctx, name)
 	if err == nil && db.ID == exported {
 		return nil
-	} else if err == nil {
-		_, err = im.Suspend(ctx, db, was.WritesOnly)
 	}
-	if err != nil {
-		return fmt.Errorf("it was imported, but not suspended as it had been; run 'flotilla db suspend %s': %w", name, err)
+	if was.Suspended {
+		if err == nil {
+			_, err = im.Suspend(ctx, db, was.WritesOnly)
+		}
+		if err != nil {
+			return fmt.Errorf("it was imported, but not suspended as it had been; run 'flotilla db suspend %s': %w", name, err)
+		}
+		fmt.Fprintf(im.errs, "Note: %s is suspended, as it was when it was exported.\n", name)
 	}
-	fmt.Fprintf(im.errs, "Note: %s is suspended, as it was when it was exported.\n", name)
+	if err == nil && was.MaxSize > 0 {
+		err = im.restoreLimit(ctx, db, was.MaxSize)
+	}
+	if client.HasStatus(err, http.StatusForbidden) { // such a token could always import
+		fmt.Fprintf(im.errs, "Warning: %s lacks its size limit; run 'flotilla db limit %[1]s %d' with an admin token.\n", name, was.MaxSize)
+	} else if err != nil {
+		return fmt.Errorf("it was imported, but without its size limit; run this again: %w", err)
+	}
 	return nil
 }
 
+// restoreLimit leaves one that has been set since an earlier run.
+func (im *importer) restoreLimit(ctx context.Context, db cluster.Ref, size int64) error {
+	now, err := im.Describe(ctx, db.Name)
+	if err != nil || now.MaxSize != 0 {
+		return err
+	}
+	return im.SetMaxSize(ctx, db, size)
+}
+
 // skip passes over a database that exists. An interrupted run may have left it without its suspension.
-func (im *importer) skip(ctx context.Context, name string, was exports.Suspension) (copySummary, error) {
+func (im *importer) skip(ctx context.Context, name string, was exports.Restrictions) (copySummary, error) {
 	if was.Suspended || im.suspensions[name] != membership.NotSuspended {
 		if now, err := im.Describe(ctx, name); err != nil || !now.Suspended {
 			fmt.Fprintf(im.errs, "Warning: %s was suspended when it was exported, and may not be now.\n", name)

@@ -170,4 +170,4 @@ func TestAFileInUseIsNoSource(t *testing.T) {
 	wantError(t, err, "changed")
 }
 
-func unsuspended() (Suspension, error) { return Suspension{}, nil }
+func unsuspended() (Restrictions, error) { return Restrictions{}, nil }

@@ -37,7 +37,7 @@ type (
 	entry struct {
 		Name string `json:"name"`
 		ID   uint64 `json:"id,string"` // tells the database from another of that name
-		Suspension
+		Restrictions
 		checksum
 	}
 	ending struct {
@@ -46,10 +46,12 @@ type (
 	}
 )
 
-// A Suspension says whether a database refused its clients' calls, or only their writes.
-type Suspension struct {
+// Restrictions say whether a database refused its clients' calls, or only their writes, and how large it could grow.
+type Restrictions struct {
 	Suspended  bool `json:"suspended,omitempty"`
 	WritesOnly bool `json:"writes_only,omitempty"`
+	// MaxSize is zero if it had no limit of its own, or release 0.2.0 or an earlier one exported it.
+	MaxSize int64 `json:"max_size,omitempty"`
 }
 
 // A Manifest says what a directory of exports should hold.
@@ -119,12 +121,12 @@ func (m *Manifest) Lists(name string) bool {
 	return ok
 }
 
-// SuspensionOf returns that of a database when its file was written. The manifest may be nil.
-func (m *Manifest) SuspensionOf(name string) Suspension {
+// RestrictionsOf returns those of a database when its file was written. The manifest may be nil.
+func (m *Manifest) RestrictionsOf(name string) Restrictions {
 	if m == nil {
-		return Suspension{}
+		return Restrictions{}
 	}
-	return m.entries[name].Suspension
+	return m.entries[name].Restrictions
 }
 
 // encode writes all but the ending.

@@ -120,7 +120,7 @@ func (s *Set) RecordHolds(names, withdrawn []string, pastUnknown ...string) erro
 
 // Add exports a database, or checks and keeps the file that an earlier run made of it. It asks for the state
 // once it has the snapshot.
-func (s *Set) Add(name string, id uint64, snapshot Snapshot, state func() (Suspension, error)) (
+func (s *Set) Add(name string, id uint64, snapshot Snapshot, state func() (Restrictions, error)) (
 	size int64, kept bool, _ error) {
 	path := filepath.Join(s.dir, name+Suffix)
 	if e, ok := s.earlier.entries[name]; ok {
@@ -134,12 +134,12 @@ func (s *Set) Add(name string, id uint64, snapshot Snapshot, state func() (Suspe
 		return 0, false, err
 	}
 	defer os.Remove(temp)
-	suspension, err := state()
+	restrictions, err := state()
 	if err != nil {
 		return 0, false, err
 	}
 	// The entry is durable first, so that no crash leaves a file that a later run cannot vouch for.
-	if err := s.append(entry{name, id, suspension, sum}); err != nil {
+	if err := s.append(entry{name, id, restrictions, sum}); err != nil {
 		return 0, false, err
 	}
 	return sum.Size, false, renameNoReplace(temp, path)

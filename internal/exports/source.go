@@ -66,12 +66,12 @@ func (s *Source) Held(name string) bool {
 	return s.Listed() && s.listedAs == name && slices.Contains(s.manifest.Held, name)
 }
 
-// Suspension returns that of the database whose file it is, and its id, if it had this name.
-func (s *Source) Suspension(name string) (_ Suspension, id uint64) {
+// Restrictions returns those of the database whose file it is, and its id, if it had this name.
+func (s *Source) Restrictions(name string) (_ Restrictions, id uint64) {
 	if !s.Listed() || s.listedAs != name {
-		return Suspension{}, 0
+		return Restrictions{}, 0
 	}
-	return s.manifest.SuspensionOf(name), s.manifest.entries[name].ID
+	return s.manifest.RestrictionsOf(name), s.manifest.entries[name].ID
 }
 
 // Listed reports whether a manifest vouches that the file is as a cluster exported it.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -145,4 +146,30 @@ func TestALaterMigrateTakesNoColumnForProofThatItAlsoDrops(t *testing.T) {
 	o.want(1, line("migrate", dir), "nothing was changed", "acme", "2_cents", "--applied-through")
 	o.want(0, line("migrate --applied-through 3", dir))
 	o.wantAmounts(map[string]string{"acme": "25000\n"})
+}
+
+func TestAnExportKeepsSizeLimits(t *testing.T) {
+	t.Parallel()
+	old, exported := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}, filepath.Join(t.TempDir(), "all")
+	for _, name := range []string{"free", "limited", "raised"} {
+		old.want(0, line("db create", name))
+	}
+	old.want(0, line("db limit limited 1MiB"))
+	old.want(0, line("db limit raised 1MiB"))
+	old.want(0, line("db export --all", exported))
+
+	o := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
+	o.want(0, line("db import", exported), "Imported 3 databases")
+	o.want(0, line("db limit raised 2MiB"))
+	o.want(0, line("db import", exported), "Found 3")
+	o.want(0, line("db import copy", filepath.Join(exported, "limited.db")))
+	for name, want := range map[string]int64{"free": 0, "limited": 1 << 20, "raised": 2 << 20, "copy": 0} {
+		var got struct {
+			MaxSize int64 `json:"max_size"`
+		}
+		_, answer := o.request("GET", "/v1/databases/"+name, nil)
+		if must(t, json.Unmarshal(answer, &got)); got.MaxSize != want {
+			t.Errorf("%s has a limit of %d, want %d", name, got.MaxSize, want)
+		}
+	}
 }
