@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/flotilla-db/flotilla/test/harness"
 )
 
 // stalledAudit returns a log that nothing has read yet, at a level that hides all other lines.
@@ -94,9 +96,10 @@ func TestAFailedSyncOfTheFileIsReported(t *testing.T) {
 }
 
 func TestOnAFullDiskAnActHasItsLineOrIsRefused(t *testing.T) {
+	harness.NeedRoot(t)
 	dir := t.TempDir()
 	if err := unix.Mount("tmpfs", dir, "tmpfs", 0, "size=2m"); err != nil {
-		t.Skip("a full disk needs root:", err)
+		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
 	path := filepath.Join(dir, "audit")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -204,12 +205,21 @@ func TestANodeGivenByAnotherNameIsOutlivedForANewDatabase(t *testing.T) {
 			return run(statement("SELECT 1"))
 		}
 	}
-	// Each client asks for the list as its first read returns, so 300 calls that start later end before the kill.
-	for range 100 {
-		for _, read := range reads {
-			read("acme")
-		}
-		time.Sleep(20 * time.Millisecond)
+	// Each client asks for the list and probes its nodes in the background. It has done so once it takes a new name to one.
+	askedOfGiven := func() float64 { return given.Metric(t, "request_duration_seconds_count") } // counted before the answer
+	names := 0
+	for language, read := range reads {
+		read("acme")
+		c.Eventually(language+" uses the other nodes", func() error {
+			names++
+			name := fmt.Sprint("new-", names)
+			create(t, c, name)
+			before := askedOfGiven()
+			if read(name).Outcome != succeeded || askedOfGiven() > before {
+				return errors.New("it has failed, or asked the given one")
+			}
+			return nil
+		})
 	}
 	given.Kill()
 	for language, read := range reads {

@@ -95,6 +95,8 @@ func doctor(load func() []*Op) (allCaught bool) {
 		if i := slices.IndexFunc(ops, lie.fits); i >= 0 {
 			lie.tell(ops[i], ops)
 			caught = count(ops, lie.promise) > before
+		} else {
+			lie.name += ": NOT TRIED, since no operation of this record fits; run longer"
 		}
 		fmt.Printf("caught as %-4s %-5v %s\n", lie.promise, caught, lie.name)
 		allCaught = allCaught && caught
