@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // A file may need a module or a tokenizer of its application's.
@@ -167,4 +168,18 @@ func TestAnImportFindsAChangedWordInAnIndexWithoutItsOwnContent(t *testing.T) {
 	if _, err := trailer.Check(bytes.NewReader(damaged), size); !errors.Is(err, trailer.ErrDamaged) {
 		t.Error("the damaged file is taken", err)
 	}
+}
+
+func TestAnImportFindsAChangedWordInAFileFromElsewhere(t *testing.T) {
+	file := new(memFile)
+	open(t, file, "CREATE VIRTUAL TABLE v USING fts5(a, content='')", "INSERT INTO v VALUES ('invoice')")
+	const search = "SELECT count(*) FROM v('invoice')"
+	damaged := bytes.Replace(asForeign(file.data), []byte("invoice"), []byte("invoicf"), 1)
+	expect(t, open(t, &memFile{data: asForeign(file.data)}), search, "1")
+	expect(t, open(t, &memFile{data: bytes.Clone(damaged)}), search, "0")
+	var broken error
+	if verified(damaged) == nil {
+		broken = errors.New("it is taken, and a search misses the row")
+	}
+	knownbug.Expect(t, "foreign-full-text-index-imports-with-its-damage", broken)
 }

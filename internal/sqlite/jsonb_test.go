@@ -3,6 +3,7 @@ package sqlite
 import (
 	"bytes"
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // SQLite remembers no short text.
@@ -187,6 +189,16 @@ func TestAnOlderIndexOnEditedJSONTakesNoWriteUntilItIsDropped(t *testing.T) {
 	if verdict := stockVerdict(t, file.data); verdict != "ok" {
 		t.Errorf("stock SQLite says: %s", verdict)
 	}
+}
+
+func TestStockSQLiteAgreesWithAnOlderIndexOnEditedJSON(t *testing.T) {
+	file := withOlderIndex(t, "CREATE TABLE t(a, n)", "CREATE INDEX i ON t("+editedJSON+")")
+	expect(t, open(t, file), integrity, "'ok'")
+	var broken error
+	if verdict := stockVerdict(t, file.data); verdict != "ok" {
+		broken = errors.New(verdict)
+	}
+	knownbug.Expect(t, "stock-sqlite-misses-rows-in-an-older-json-index", broken)
 }
 
 func TestATableWithAnOlderKeyOnEditedJSONCanBeRebuilt(t *testing.T) {

@@ -8,12 +8,16 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
 - [A token from the secret opens every cluster that has that secret](admin-token-opens-every-cluster-of-its-secret.md)
 - [A setting that a stock client's batch leaves on ends with the batch, with no error](batch-leaves-its-setting-in-silence.md)
+- [A crash loses the last seconds of usage, and a recovery all of it](crash-loses-usage.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
 - [On full disks under load, a `DELETE` that would fit can be refused untried](deletion-that-fits-is-refused-untried.md)
+- [A dry run's `commits` is fewer than the transactions that a restore would take back](dry-runs-commits-counts-batches.md)
 - [Early releases of the serverless client get none of its guards](early-serverless-releases-are-unguarded.md)
 - [SIGTERM within milliseconds of a node's start kills it](early-sigterm-kills-a-node.md)
 - [A stranger's flood keeps new connections waiting](flood-keeps-new-connections-waiting.md)
+- [A damaged full-text index in a file from elsewhere can be imported](foreign-full-text-index-imports-with-its-damage.md)
+- [One fork by time lacked a write that had been acknowledged 11 ms earlier](fork-by-time-once-lacked-a-write.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
 - [A key cannot see all that its work does](key-cannot-see-all-of-its-work.md)
@@ -35,6 +39,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A replica that is being built behind a slow link has its database's writes refused](slow-learner-has-writes-refused.md)
 - [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
 - [A healthy cell cannot create or delete some names, if the root's cell fails during a split](split-stops-a-healthy-cell.md)
+- [A node that has just started can call a sound backup `behind`](starting-node-calls-a-sound-backup-behind.md)
+- [Stock SQLite can miss rows in a replica's index on edited JSON from before 0.2](stock-sqlite-misses-rows-in-an-older-json-index.md)
 - [A table that is named like a part of a full-text index cannot be written](table-named-like-a-shadow-is-read-only.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
 - [An upload that was on its way can reach the bucket after an erasure](upload-arrives-after-its-erasure.md)
@@ -65,6 +71,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After the import of a dump, an index on a view of a view found the wrong row](dump-with-an-index-on-nested-views-finds-wrong-rows.md)
 - [With the feed on, `DELETE FROM` a large table ran into the time limit](emptying-a-table-times-out-with-the-feed.md)
 - [A large feed that had expired could not be read](expired-feed-cannot-be-read.md)
+- [A cluster that was rebuilt from exports had no size limits](export-loses-size-limits.md)
 - [A call that was "not applied" left rows for the next commit](failed-call-leaves-rows-in-its-transaction.md)
 - [`feed on --all` succeeded, and later commits were not recorded](feed-on-all-misses-later-commits.md)
 - [Each way of copying a file made other edits to it](files-leave-by-different-doors.md)
@@ -435,7 +442,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [The loss of a zone during a move stopped the databases that were moving](zone-loss-during-a-move-stops-databases.md)
 - [A move waited for all its newcomers beside a voter whose disk hung](swap-waits-beside-a-hung-voter.md)
 - [A move or a rebuild waited for ever for a node whose disk hung or had filled](move-waits-for-a-hung-or-full-node.md)
-- [A crash loses the last seconds of usage, and reports say so](crash-loses-usage.md)
 - [A busy database's history listed, for a moment, a gap that was none](history-lists-a-gap-that-is-none.md)
 - [A restore's dry run understated what it would take back](restore-dry-run-understates-the-loss.md)
 - [After a recovery, usage was zero and passed for complete](recovery-reports-zero-usage-as-complete.md)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 type foreseen struct {
@@ -67,6 +68,21 @@ func TestADryRunDoesNotPassBatchesOffAsTransactions(t *testing.T) {
 		t.Errorf("of %d writes in %d batches or more it says %+v", clients*each, each, got)
 	}
 	s.want(0, "may be many transactions", "db restore acme --dry-run --at", at)
+}
+
+func TestADryRunsCommitsAreNoFewerThanTheTransactions(t *testing.T) {
+	t.Parallel()
+	const writes = 200
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	at := s.bookmark("acme")
+	s.exec("acme", slices.Repeat([]string{insert}, writes)...) // each commits by itself
+	var broken error
+	if got := s.dryRun("acme", "at", at); got.Commits < writes {
+		broken = fmt.Errorf("it says %d commits of %d", got.Commits, writes)
+	}
+	knownbug.Expect(t, "dry-runs-commits-counts-batches", broken)
 }
 
 func TestADryRunCountsWhatOnlyARescueKept(t *testing.T) {
