@@ -51,3 +51,51 @@ func TestSmallBatchesPrepareBlankSpaceOnceAndAnIdleLogNone(t *testing.T) {
 		t.Errorf("recycled segments took %d writes of zeros", extra)
 	}
 }
+
+func TestABusyLogFindsItsNextSegmentFilled(t *testing.T) {
+	o := Options{SegmentSize: 2 * leastFilled}
+	for size, wanted := range map[int]int{smallBatch / 2: 1, 2 * smallBatch: 1, 2 * prepared: 0} {
+		mem, writes := newMem(), 0
+		l := must(Open(mem, "log", o))
+		mem.SetFault(func(op disk.Op, name string) error {
+			if op == disk.OpWrite && name == l.segments.path(o.SegmentSize) {
+				writes++
+			}
+			return nil
+		})
+		s := l.Create(1, Base{}, State{})
+		for l.end() < o.SegmentSize-2*int64(size) {
+			appendOne(s, size)
+			round(l, 0)
+		}
+		if zeros := wanted * int(o.SegmentSize/prepared); writes != zeros {
+			t.Errorf("ahead of batches of %d bytes came %d writes of zeros, not %d", size, writes, zeros)
+		}
+		if wanted > 0 && l.segments.unprepared(o.SegmentSize+blockSize) {
+			t.Errorf("batches of %d bytes would prepare the segment again", size)
+		}
+	}
+}
+
+func TestAChoreThatRunsLateFillsNothingThatWasWritten(t *testing.T) {
+	mem, o := newMem(), Options{SegmentSize: leastFilled}
+	l := must(Open(mem, "log", o))
+	s := l.Create(1, Base{}, State{})
+	round(l, 0)
+	var late *Chore
+	for l.end() < o.SegmentSize+fillStep {
+		appendOne(s, smallBatch)
+		if check(l.flush()); late == nil {
+			late = l.Maintain(0)
+		}
+	}
+	if late.fill.from != o.SegmentSize {
+		t.Fatalf("the chore fills %v", late.fill)
+	}
+	check(late.Run())
+	l.Finish(late)
+	check(l.Close())
+	if found := must(Open(mem, "log", o)).Streams()[0]; found.Last() != s.Last() {
+		t.Errorf("%d entries are left of %d", found.Last(), s.Last())
+	}
+}

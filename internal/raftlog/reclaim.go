@@ -56,6 +56,7 @@ type reclaimer struct {
 	failing   bool // the last chore failed for another reason
 	retryIn   int
 	idleCalls int
+	filling   filling
 	// evictIn counts the calls until what was read leaves the page cache, and is zero if nothing was.
 	evictIn int
 }
@@ -211,6 +212,7 @@ type Chore struct {
 	reach    int64        // new files are made up to here
 	spills   []*spillFile // still to be deleted
 	outlines []outlineFile
+	fill     stretch
 	evict    bool
 	err      error
 }
@@ -249,14 +251,18 @@ func (l *Log) nextChore() *Chore {
 	}
 	evict := l.evictIn == 1
 	l.evictIn = max(l.evictIn-1, 0)
-	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && len(spills)+len(outlines) == 0 && !evict {
+	fill := l.nextFill()
+	small := len(spills)+len(outlines) > 0 || evict || fill != stretch{}
+	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && !small {
 		return nil
 	}
 	recycle := tail + maxSpareSegments*files.size
 	if l.fewSpares && !l.starved {
 		recycle = tail + reserveSegments*files.size
 	}
-	l.chore = &Chore{segments: files, free: free, recycle: recycle, reach: reach, spills: spills, outlines: outlines, evict: evict}
+	l.chore = &Chore{
+		segments: files, free: free, recycle: recycle, reach: reach, spills: spills, outlines: outlines, fill: fill, evict: evict,
+	}
 	return l.chore
 }
 
@@ -283,6 +289,7 @@ func (c *Chore) Run() error {
 	if c.err == nil {
 		c.err = files.saveOutlines(c.outlines)
 	}
+	files.fill(c.fill)
 	if c.err = cmp.Or(c.err, deleting); isFull(c.err) {
 		return nil
 	}

@@ -235,6 +235,7 @@ func (s *segments) write(data []byte, pos int64) error {
 		return err
 	}
 	for small := len(data) <= smallBatch; len(data) > 0; {
+		s.blank.enter(s.startOf(pos))
 		f, err := s.writer.seek(s, pos, disk.Direct)
 		if err != nil {
 			return err
