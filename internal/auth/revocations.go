@@ -128,6 +128,7 @@ const (
 type Revocations struct {
 	floor   atomic.Int64
 	revoked atomic.Pointer[revokedSet]
+	saved   atomic.Pointer[revokedSet] // see SetSaved
 	// freshUntil is nil if the knowledge never goes stale.
 	freshUntil atomic.Pointer[time.Time]
 	cutOff     atomic.Bool
@@ -149,7 +150,12 @@ func (r *Revocations) SetFloor(floor int64) { r.floor.Store(floor) }
 func (r *Revocations) Floor() int64 { return r.floor.Load() }
 
 // SetRevoked replaces the tokens that were revoked one by one.
-func (r *Revocations) SetRevoked(revoked Revoked) {
+func (r *Revocations) SetRevoked(revoked Revoked) { r.revoked.Store(newRevokedSet(revoked)) }
+
+// SetSaved replaces the ids that the backup has as revoked, which count beside those.
+func (r *Revocations) SetSaved(ids []string) { r.saved.Store(newRevokedSet(Revoked{IDs: ids})) }
+
+func newRevokedSet(revoked Revoked) *revokedSet {
 	set := &revokedSet{
 		digests: make(map[Digest]bool, 2*len(revoked.IDs)), through: revoked.Through,
 		earlierAdmin: slices.Contains(revoked.IDs, EarlierAdmin), clusters: revoked.Clusters, ended: revoked.Ended,
@@ -164,12 +170,15 @@ func (r *Revocations) SetRevoked(revoked Revoked) {
 	for _, id := range revoked.IDs {
 		set.digests[digestOf(id)], set.digests[stemOf(id)] = true, true
 	}
-	r.revoked.Store(set)
+	return set
 }
 
 // Revokes reports whether a token is revoked in any way but by its database's epoch.
 func (r *Revocations) Revokes(t Identity) bool {
-	set := r.revoked.Load()
+	return r.revoked.Load().revokes(t) || r.saved.Load().revokes(t)
+}
+
+func (set *revokedSet) revokes(t Identity) bool {
 	return set != nil && (set.digests[t.Digest] || set.digests[t.Stem] || set.issuerHasEnded(t) ||
 		t.EarlierAdmin && set.earlierAdmin || t.ExpiresAt != 0 && t.ExpiresAt <= set.through*1e6)
 }

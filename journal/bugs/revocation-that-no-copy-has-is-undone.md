@@ -6,7 +6,13 @@ Status: open
 
 **How it shows.** Behind a cut, `node confirm` vouches for a disk that was restored from before a revocation, and all other nodes there had missed it. The token works until the cut heals.
 
-**Why nothing mends it.** Those disks are byte for byte those of a history without the revocation, and `node confirm` follows an ordinary power loss, which must end no token.
+**With backup on** the archive has that revocation, since it succeeds only once it is saved. So a node now reads the archive's list of revoked ids at its start, every 2 s while it is out of touch, and once after that (`restore/revoked.go`).
+It refuses those beside its own. They stay in memory and are dropped at a conflict, since they may be a clone's. That costs two requests each time.
+It narrows the bug and does not close it: no call waits for the reading, or every token would depend on the bucket, and a cut may hide the bucket too.
+`TestNodesThatAreCutOffLearnOfARevocationFromTheArchive` in `test/backup` shows the reading. The whole history was tried on real nodes with the other two killed, and did not get as far as the bug with either build:
+the three that were left served nothing, though none said that it waited for a witness. That was not traced.
+
+**Why nothing mends it without backup.** Those disks are byte for byte those of a history without the revocation, and `node confirm` follows an ordinary power loss, which must end no token.
 
 **Three other ways are closed.**
 

@@ -277,6 +277,7 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 		}
 	})
 	writing.Go(func() { w.cover(ctx) })
+	writing.Go(func() { b.heedRevocations(ctx, s) })
 	go b.recordConflict(ctx, s, from.conflict)
 	go func() {
 		defer stop()
