@@ -50,7 +50,7 @@ func fail(w http.ResponseWriter, r *http.Request, p *admission.Problem) {
 	w.Header().Set("Connection", "close")
 	respond(w, p.Status, p.JSON())
 	if control.Flush() == nil && control.SetReadDeadline(time.Now().Add(linger)) == nil {
-		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, r.Body, make([]byte, 64<<10)) // whose own buffer is small
 	}
 }
 

@@ -57,8 +57,20 @@ func (b *bulkAccount) noteCall(now time.Duration, bulk bool, changed int) {
 // yield puts a call that seems to write back, to end the turn, if it belongs in the line of the bulk work.
 // Not if that would let those pass it that have waited for a transaction.
 func (b *bulkAccount) yield(j *job) bool {
-	if j.arrived >= b.likelyUntil || j.System || b.t.waiting.len() > 0 || b.yielded == j {
+	if j.arrived >= b.likelyUntil || !b.putBack(j) {
 		b.yielded = nil
+		return false
+	}
+	return true
+}
+
+// yieldUnread is yield for a call that is bulk work even to decode.
+func (b *bulkAccount) yieldUnread(j *job) bool {
+	return len(j.Body) > bulkBytes && b.t.txn == nil && b.putBack(j)
+}
+
+func (b *bulkAccount) putBack(j *job) bool {
+	if j.System || b.t.waiting.len() > 0 || b.yielded == j {
 		return false
 	}
 	b.yielded = j

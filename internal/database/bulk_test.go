@@ -1,6 +1,7 @@
 package database
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,4 +101,15 @@ func TestSmallCallsPassBulkWork(t *testing.T) {
 		h.set(func() { h.frozen = false })
 		<-bulk
 	}
+}
+
+func TestALargeBodyStandsInTheLineOfBulkWorkBeforeItIsDecoded(t *testing.T) {
+	h := withTable(t, Options{})
+	h.expect("1", all+strings.Repeat(" ", bulkBytes))
+	h.expect("1", all)
+	h.atRest(func(*tenant) {
+		if turns := h.m.scheduler.Stats().BulkTurns; turns != 1 {
+			t.Errorf("%d turns were taken from that line", turns)
+		}
+	})
 }

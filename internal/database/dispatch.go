@@ -8,7 +8,7 @@ import (
 // dispatch takes a call through these steps, in order. Each returns true if it has dealt with the call: has answered it,
 // held it for the turn's commit, or put it in a line from which it will be dispatched again.
 func (t *tenant) dispatch(x *executor, j *job) {
-	if t.dropUnwanted(j) || t.checkToken(j) || t.checkTicket(j) || t.load(x, j) || t.sharing.prepare(x, j) {
+	if t.dropUnwanted(j) || t.checkToken(j) || t.checkTicket(j) || t.bulk.yieldUnread(j) || t.load(x, j) || t.sharing.prepare(x, j) {
 		return
 	}
 	if t.refuseStock(x, j) || t.continueTransaction(x, j) || t.settleAttempts(j) {

@@ -15,7 +15,7 @@ const (
 
 	// So much is inside at once, and always one. A body that takes longer than readTime to arrive, or than workTime to be
 	// answered, is waiting for its client, a lock or another node. It no longer counts.
-	maxInside          = 32 << 20
+	maxInside          = 16 << 20
 	readTime, workTime = 100 * time.Millisecond, time.Second
 
 	// A burst may wait, up to longLine and maxWait. But once one has waited for standsAfter, and until none has been refused
