@@ -26,6 +26,8 @@ So 140 callers that retried took the whole CPU, and 1,000 a second filled the wr
 | Served a second while 800 to 1,000 attempts came, of about 6 that fit | | 5 |
 | One firm's postings beside its 1,000 reports a second: median, and refused | 2.5 s, over half | 3 ms, none |
 
+On three nodes, at five times what holds and through clients with a budget for retries, `test/healing` had 116% of that served, 99% of the refusals within 5.5 ms, and normal latency 4 s after the end.
+
 **Tests.** `timeshare.TestAFloodOfReadsLeavesTheTimeToThoseThatAreServed`, `timeshare.TestOnlyWhatIsKnownToBeLongIsRefusedUntried`, `database.TestASurplusReportIsRefusedUntried`.
 
 **Cost.** While a node has long reads, each other read's SQL is hashed. A statement that has been long eight times in a row can be refused with values for which it is short, while no place is free.

@@ -12,13 +12,33 @@ So turns stayed late, small calls were refused too, and the clients sent each bo
 
 **Fix.** Bodies over 256 KiB pass an intake at the node that has the client (`api/admission/intake.go`).
 
-- 32 MiB for each CPU are inside at once. The rest wait unread, steps of transactions first. One that waits for its client, a lock or another node stops counting.
+- 16 MiB for each CPU are inside at once. The rest wait unread, steps of transactions first. One that waits for its client, a lock or another node stops counting.
 - A burst of 512 MiB is queued. Once the line has stood for 2 s it is short, and what does not fit is refused unread.
 - A body that the leader then refuses keeps its room for a second, which bounds the reading that is done in vain.
 - Most clients send all before they read, so even that refusal costs a copy. Beyond 384 MiB a second, refusals are held back. That is what ends the overload for clients that repeat at once.
 - A refusal decodes no long value, and an outline skips arguments at the speed of memory.
+- At its leader, a large body stands in the line of bulk work before it is decoded. It used to be decoded among the small calls, and again after it had yielded.
+
+Three nodes of one CPU had 100 postings a second, beside 40 calls of 30 MB a second for 20 s, and then beside 250 clients that repeated rows of 4 MiB for a minute each. One run each, with nothing stolen:
+
+| | Before | With the intake |
+|---|---|---|
+| The slowest posting beside the calls of 30 MB | 8.3 s | 0.5 s |
+| And beside the rows | 11 s | 0.6 s |
+| Postings that failed, many because "the leader was lost" | over 900 | none |
+| Postings a second, 10 s after the end | 4 | 100 |
+
+`test/healing` offered five times the 29 rows a second that hold, through clients with a budget for retries. One run each:
+
+| | 32 MiB inside | 16 MiB, and the line of bulk work |
+|---|---|---|
+| Served, of what holds | 85% | 102% |
+| p99 of a refusal | 1.25 s | 54 ms |
+| Normal after | 4 s | 4 s |
+
+With 32 MiB the leaders still refused some that had waited at the intake. With clients that have no budget and 32 MiB, 72% were served, and their backlog fell steadily afterwards.
 
 **Tests.** `admission.TestABurstOfUploadsIsWorkedOffAndAFloodRefusedAtOnce`, `admission.TestSlowUploadsKeepNobodyOut`, `admission.TestRefusalsAreHeldBackOnlyWhenTheyWouldTakeMuch`,
-`admission.TestASurplusBodyIsRefusedUnread`, `hrana.TestARefusalNeedsNoLongValue`.
+`admission.TestASurplusBodyIsRefusedUnread`, `hrana.TestARefusalNeedsNoLongValue`, `database.TestALargeBodyStandsInTheLineOfBulkWorkBeforeItIsDecoded`.
 
 **Cost.** A refusal that is held back can take up to 15 s. Bodies of unknown size, and WebSocket messages, are not refused unread: they wait, since a refusal would end their socket.
