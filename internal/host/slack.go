@@ -107,6 +107,9 @@ func (s *slack) Occupy(work func() error) error {
 	return s.disk.Occupy(work)
 }
 
+// Supply runs a read for another node, whose pulls spare this one's CPU.
+func (s *slack) Supply(read func() error) error { return s.disk.Supply(read) }
+
 // Await runs a read that a client waits for.
 func (s *slack) Await(read func() error) error { return s.disk.Await(read) }
 

@@ -50,6 +50,8 @@ type Pacer interface {
 	Yield()
 	// Occupy runs work that keeps the disk busy for a moment, such as writing 256 KiB.
 	Occupy(work func() error) error
+	// Supply is Occupy for a read that a replica on another node lacks.
+	Supply(read func() error) error
 	// Await runs a read that a client waits for, as soon as the disk's queue has room.
 	Await(read func() error) error
 }
@@ -62,6 +64,9 @@ func (FlatOut) Yield() {}
 
 // Occupy implements Pacer.
 func (FlatOut) Occupy(work func() error) error { return work() }
+
+// Supply implements Pacer.
+func (FlatOut) Supply(read func() error) error { return read() }
 
 // Await implements Pacer.
 func (FlatOut) Await(read func() error) error { return read() }

@@ -1,6 +1,9 @@
 package pages
 
-import "io"
+import (
+	"cmp"
+	"io"
+)
 
 // ReadRanges fills p with some ranges, one after another, and with zeros past the end. It is for a snapshot that is
 // being copied. The disk is asked for all the blocks together, where ReadAt would wait for each miss in a turn of its own.
@@ -46,7 +49,9 @@ func (v *Snapshot) sweep(ranges []Range) []image {
 	if len(blocks) < minDirect || v.from.isCached(blocks[len(blocks)-1]) {
 		return nil
 	}
-	images, _ := v.store.sweeper(v.from, CacheNothing).read(blocks)
+	r := v.store.sweeper(v.from, CacheNothing)
+	r.pacer = cmp.Or(v.pace, r.pacer)
+	images, _ := r.read(blocks)
 	sortImages(images)
 	return images
 }

@@ -74,6 +74,17 @@ func (v *Snapshot) ForCopying() *Snapshot {
 	return v
 }
 
+// ForSupply follows ForCopying if the copy is for another node, whose pulls set the pace.
+func (v *Snapshot) ForSupply() *Snapshot {
+	v.pace = supplier{v.pace}
+	return v
+}
+
+type supplier struct{ Pacer }
+
+func (supplier) Yield()                           {}
+func (s supplier) Occupy(read func() error) error { return s.Supply(read) }
+
 // Detach lets a snapshot outlive its head, once all that it shows is known to be committed. It must be
 // called before the first read.
 func (v *Snapshot) Detach() {

@@ -316,6 +316,7 @@ type awaiter struct{ head *Head }
 
 func (awaiter) Yield()                           {}
 func (a awaiter) Occupy(work func() error) error { return a.head.await(work) }
+func (a awaiter) Supply(read func() error) error { return a.head.await(read) }
 func (a awaiter) Await(read func() error) error  { return a.head.await(read) }
 
 // Pacer returns that of its [Options].

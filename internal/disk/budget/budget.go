@@ -40,13 +40,16 @@ const (
 
 	// So many slices are with the disk at once, and a write to the log waits behind no more.
 	patientSlices, urgentSlices = 2, 3
+	// Beside them, so many may be read for other nodes.
+	suppliedSlices = 2
 	// maxRest bounds the rest after a slice. A disk that hangs needs no longer one.
 	maxRest = 100 * time.Millisecond
 )
 
 // A Budget is safe for concurrent use.
 type Budget struct {
-	reads reads
+	reads    reads
+	supplies chan struct{}
 
 	mu    sync.Mutex
 	freed sync.Cond
@@ -70,7 +73,7 @@ type Budget struct {
 
 // New returns the budget of a disk of which nothing is known.
 func New() *Budget {
-	b := &Budget{scale: 1}
+	b := &Budget{scale: 1, supplies: make(chan struct{}, suppliedSlices)}
 	b.freed.L = &b.mu
 	return b
 }
@@ -147,6 +150,21 @@ func (b *Budget) Occupy(slice func() error) error {
 	return err
 }
 
+// Supply is Occupy for a read that a replica on another node lacks. That node sets the pace, so the slice waits for
+// allowance alone, and not behind checkpoints or a backup.
+func (b *Budget) Supply(slice func() error) error {
+	b.supplies <- struct{}{}
+	defer func() { <-b.supplies }()
+	b.mu.Lock()
+	wait := b.wait()
+	b.mu.Unlock()
+	time.Sleep(wait)
+	began := time.Now()
+	err := slice()
+	b.judge(time.Since(began))
+	return err
+}
+
 // begin takes a place, and returns how long to wait for allowance.
 func (b *Budget) begin() time.Duration {
 	b.mu.Lock()
@@ -155,6 +173,11 @@ func (b *Budget) begin() time.Duration {
 		b.freed.Wait()
 	}
 	b.slices++
+	return b.wait()
+}
+
+// wait needs mu.
+func (b *Budget) wait() time.Duration {
 	now := time.Now()
 	wait := b.debt(now)
 	if b.patience == 0 {

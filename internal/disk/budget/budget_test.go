@@ -306,3 +306,22 @@ func TestASliceThatWasKeptFromTheCPUIsNoStall(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherNodeIsSuppliedBesideABacklogAndWithinTheAllowance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lasts = 5 * time.Second
+		b, backlog := patient(), make(chan float64)
+		go func() { backlog <- work(b, lasts, always(5*time.Millisecond)) }()
+		supplied := 0.0
+		for end := time.Now().Add(lasts); time.Now().Before(end); supplied += 0.25 / lasts.Seconds() {
+			_ = b.Supply(func() error {
+				b.Charge(1, largestOperation)
+				time.Sleep(time.Millisecond)
+				return nil
+			})
+		}
+		if others := <-backlog; supplied < 60 || others < 20 || supplied+others > 115 {
+			t.Errorf("it was sent %.0f MiB/s, and other work did %.0f", supplied, others)
+		}
+	})
+}

@@ -642,3 +642,30 @@ func TestPagesAreSentInPlaceOfEntriesThatLieFarApart(t *testing.T) {
 		}
 	}
 }
+
+func TestASupplierReadsAheadOfItsCheckpoints(t *testing.T) {
+	k := newLink(t)
+	k.found(1, 20*chunk, false)
+	before := k.from.Occupied
+	k.recover()
+	k.wantLevel()
+	if waited := k.from.Occupied - before; waited > 0 {
+		t.Errorf("%d of its reads waited in their line", waited)
+	}
+}
+
+func TestANodeThatIsShortOfCPUPullsFilesFasterThanEntries(t *testing.T) {
+	const lasts = 2 * time.Second
+	k := newLink(t)
+	k.to.Busy = true
+	k.to.Load.NoteCPU(1)
+	k.run(welcomeTime)
+	for group := range uint64(slots) {
+		k.found(group+1, 20*chunk, false)
+		k.offer(group+1, wire.PriorityBusy+wire.Priority(group%2))
+	}
+	k.run(lasts)
+	if rate := float64(k.receiver.Progress().Pulled/chunk) / lasts.Seconds(); rate < 1.5*pullRate || rate > 3*pullRate {
+		t.Errorf("it pulls %.0f chunks a second", rate)
+	}
+}

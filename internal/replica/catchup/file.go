@@ -112,7 +112,7 @@ func (rc *Receiver) accept(r *recovery, piece wire.FilePiece) bool {
 		r.copy = rc.o.Files.NewCopy(r.group, r.replica, size)
 	}
 	r.file = &piece.Copy
-	rc.pace.Pay(rc.o.Chunk / 2) // however small it is, it takes syncs
+	rc.pace.Pay(rc.o.Chunk / 2 * filePercent / 100) // however small it is, it takes syncs
 	return true
 }
 

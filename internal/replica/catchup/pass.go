@@ -135,7 +135,7 @@ func (p *pass) serve(pulls []logPull) {
 	p.busy, p.buffer, p.usedAt = true, buffer, p.o.Loop.Now()
 	var read [][]raftlog.Entry
 	p.o.Loop.Go(func() (err error) {
-		read, err = window.Run(buffer, p.o.Files.InBackground)
+		read, err = window.Run(buffer, p.o.Files.Supply)
 		return err
 	}, func(err error) {
 		for i, pull := range served {
@@ -160,7 +160,7 @@ func (p *pass) readAlone(pull logPull, last uint64) {
 		pull.decline()
 		return
 	}
-	read.InBackground(p.o.Files.InBackground)
+	read.InBackground(p.o.Files.Supply)
 	var stored []raftlog.Entry
 	p.o.Loop.Go(func() (err error) {
 		stored, err = read.Run()

@@ -44,6 +44,8 @@ const (
 	// short they are, it pulls pullRate chunks a second, which is 32 MiB/s by default, and one peer supplies
 	// fileRate, or passRate for a volley. That peer is short because this node is away, and supplying takes little.
 	pullRate, fileRate, passRate = 64, 90, 60
+	// A file's byte costs the receiver less than an entry's, and counts for filePercent. So files come at 80 MiB/s or more.
+	filePercent = 40
 	// For welcomeTime after its start it pulls only at trickleRate, since all its clients are connecting anew.
 	welcomeTime, trickleRate = 3 * time.Second, 6
 
@@ -201,6 +203,9 @@ func (rc *Receiver) Progress() Progress {
 
 // Idle reports whether no recovery runs or waits.
 func (rc *Receiver) Idle() bool { return len(rc.byGroup) == 0 }
+
+// Backlogged reports whether there are more than can run at once.
+func (rc *Receiver) Backlogged() bool { return len(rc.byGroup) > slots }
 
 // Has reports whether one of a group does.
 func (rc *Receiver) Has(group uint64) bool { return rc.byGroup[group] != nil }
@@ -536,7 +541,11 @@ func (rc *Receiver) charge(r *recovery, bytes int) {
 	if 2*carried >= rc.o.Chunk>>r.halvings { // a small piece says little about the link
 		rc.source(r.peer).gauge.answered(rc.o.Loop.Now(), rc.o.Loop.Since(r.pulledAt), r.halvings)
 	}
-	rc.pace.Pay(bytes)
+	if r.file != nil {
+		rc.pace.Pay(bytes * filePercent / 100)
+	} else {
+		rc.pace.Pay(bytes)
+	}
 	rc.paceOf(r).Pay(bytes)
 	rc.pulled += uint64(bytes)
 	rc.speed.Add(rc.o.Loop.Now(), float64(bytes))

@@ -231,7 +231,7 @@ func (s *Sender) startTransfer(l Leader, to *laggard, request wire.Pull, answer 
 func (s *Sender) pin(l Leader, to *laggard, id uint64) *transfer {
 	snapshot, index := l.File().Pin()
 	term, _ := l.Log().StoredTerm(index)
-	t := &transfer{id: id, from: l, to: to, snapshot: snapshot, file: wire.FileCopy{
+	t := &transfer{id: id, from: l, to: to, snapshot: snapshot.ForSupply(), file: wire.FileCopy{
 		Index: index, Term: term, Version: snapshot.Version(), Config: *l.Config(), Changed: l.File().Changed(),
 	}}
 	s.transfers = append(s.transfers, t)

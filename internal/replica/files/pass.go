@@ -173,3 +173,6 @@ func feedMissed(f *File, missed []*pb.Entry) {
 
 // InBackground runs a read of the log in its turn among the work on files. It is called off the loop.
 func (s *Scheduler) InBackground(read func() error) error { return s.pool.Pacer().Occupy(read) }
+
+// Supply is InBackground for a read that another node has asked for.
+func (s *Scheduler) Supply(read func() error) error { return s.pool.Pacer().Supply(read) }

@@ -48,6 +48,18 @@ type Node struct {
 	Busy bool
 	// LogDamage is what the files have reported of the log.
 	LogDamage error
+	// Occupied counts the slices of work that have waited their turn among the checkpoints.
+	Occupied int
+}
+
+type pacer struct {
+	pages.FlatOut
+	n *Node
+}
+
+func (p pacer) Occupy(work func() error) error {
+	p.n.Occupied++
+	return work()
 }
 
 // around is all that is around the node's parts.
@@ -75,7 +87,7 @@ func Open(t testing.TB, mem *disk.Mem) *Node {
 	n := &Node{T: t, Loop: looptest.New(uint64(mem.Used())), Disk: mem, Replicas: map[uint64]*Replica{}}
 	log, err := raftlog.Open(mem, datadir.Log, raftlog.Options{SegmentSize: Segment, MaxSize: 32 * Segment})
 	n.Check(err)
-	pool := pages.NewPool(mem, pages.Options{})
+	pool := pages.NewPool(mem, pages.Options{Pacer: pacer{n: n}})
 	n.Space, err = space.Open(n.Loop.Loop, mem, log, 0)
 	n.Check(err)
 	n.Log, n.Load = wal.NewWriter(n.Loop.Loop, log, around{n}, n.Space), load.NewMeter(n.Loop.Loop, around{n})
