@@ -44,6 +44,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [early-heirs.md](early-heirs.md): heirs that are warm from the first seconds of a load, and through a node's return.
 - [first-second.md](first-second.md): noticing a death, a silence or a starved node, refusing without a majority, and the order of a takeover.
 - [returning-under-load.md](returning-under-load.md): slow disks, long absences, empty nodes and overload at month end.
+- [refilling-at-peak.md](refilling-at-peak.md): a refill on cores that are short, and how long a node is spared.
 - [catching-up.md](catching-up.md): one pass over the log for all groups, refills, and leaders that go back by invitation.
 - [spare-pace.md](spare-pace.md): copies, replays and the search for rot go as fast as what is spare.
 
