@@ -1,6 +1,8 @@
 // Package overload owns the decision to refuse work. It has no state, clock or I/O: others measure, and act on what it says.
 //
-// One rule runs through it. A burst is queued and worked off, and only a queue that has stood is kept short. Finishing goes
+// [Admit] judges a call by the queues, and [Ration] the writes by where they are stored. Neither reads what the other says.
+//
+// One rule runs through the first. A burst is queued and worked off, and only a queue that has stood is kept short. Finishing goes
 // before beginning, those that send most are refused first, and a quiet database never.
 // journal/decisions/one-admission.md has the measurements.
 package overload

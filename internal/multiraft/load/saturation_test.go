@@ -3,6 +3,8 @@ package load
 import (
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/overload"
 )
 
 func TestOnlyANodeThatIsBehindItselfGoesByItsPeers(t *testing.T) {
@@ -17,14 +19,15 @@ func TestOnlyANodeThatIsBehindItselfGoesByItsPeers(t *testing.T) {
 		{time.Minute, 0.9, 0.3, 0.3},
 		{time.Second, 0.2, 0.3, 0.2},
 		{time.Minute, 1, 0.3, 0.3}, // it is no longer behind only because it follows
-		{time.Second, 1, 0, leastFollowed},
+		{time.Second, 1, 0, 1.0 / 8},
 		{time.Second, 1, 1, 1},
 		{2 * time.Minute, 1, 0.3, 1},
 	} {
 		for end := now + c.lasting; now < end; s.Note(now, c.own < 1) {
 			now += 50 * time.Millisecond
 		}
-		if got := s.Share(c.own, c.peers); got != c.want {
+		stores := overload.Stores{Forecast: overload.Forecast{Fits: c.own, Binds: true}, Saturated: s.Lasts(), Peers: c.peers}
+		if got := overload.Ration(stores).Writes; got != c.want {
 			t.Errorf("%+v: it takes %v", c, got)
 		}
 	}

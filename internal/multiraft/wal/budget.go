@@ -8,6 +8,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/overload"
 )
 
 // A stream is one replica's part of the log. It needs the entries above its base, up to which the
@@ -42,19 +43,13 @@ const (
 	dueAt = 0.6
 	// overdueAt: the node takes no leadership from another that is in the same trouble.
 	overdueAt = 3.0 / 4
-	// Checkpoints give way to clients wholly below patientBelow, and not at all above impatientAbove.
-	patientBelow, impatientAbove = 0.4, 0.85
 
 	// These marks are shares of the capacity.
 
 	// From tightAt on, the oldest files are checkpointed before those that hold most memory.
 	tightAt = 11.0 / 16
-	// From throttleAt on, the node refuses a growing share of its writes, unless they are few. A disk that
-	// is too slow for its load has begun long before: see package files/cycle.
-	throttleAt = 13.0 / 16
-	// shortAt: the node refuses writes, and pulls little for recoveries. The rest is for what its
-	// leaders send, since dropping that would only add recoveries to the disks' work.
-	shortAt = 15.0 / 16
+	// shortAt: the node refuses writes, and pulls little for recoveries.
+	shortAt = overload.LogShortAt
 	// A write of more than hugeAbove is spilled rather than waited for.
 	hugeAbove = 1.0 / 8
 	// What no stream needs is kept up to keptForLag while a follower is away or behind, and otherwise
@@ -188,12 +183,13 @@ func (w *Writer) SetOwed(age int64) {
 
 func (w *Writer) owedShare() float64 { return float64(w.budget.owed) / float64(w.budget.capacity) }
 
-// Patience says how far checkpoints may give way to clients, from one down to zero. It goes by the
-// part of the log that the files need, since the rest is kept only in case a follower should.
-func (w *Writer) Patience() float64 {
-	owed := float64(w.budget.owed) / float64(w.budget.age(1))
-	return min(max((impatientAbove-owed)/(impatientAbove-patientBelow), 0), 1)
+// Stores returns the log's part of them. It goes by what the files need, since the rest is kept only in case a follower should.
+func (w *Writer) Stores() overload.Stores {
+	return overload.Stores{Owed: w.budget.owed, Span: w.budget.age(1), Capacity: w.budget.capacity}
 }
+
+// Patience is [overload.Rations.Patience] by the log alone.
+func (w *Writer) Patience() float64 { return overload.Ration(w.Stores()).Patience }
 
 // Starved reports whether the disk is so full that no checkpoint can wait.
 func (w *Writer) Starved() bool { return w.space.Full() || w.log.Starved() }
@@ -242,9 +238,6 @@ func (w *Writer) RoomForSystem() bool {
 		(!w.cannotGrow() || w.log.Left() > kept)
 }
 
-// RoomForBulk returns how far the log may grow before writes are throttled.
-func (w *Writer) RoomForBulk() int64 { return w.budget.share(throttleAt) - w.budget.owed }
-
 // lacksRoom reports whether the log cannot take so many more bytes before some are freed.
 func (w *Writer) lacksRoom(bytes int) bool { return w.log.Full(bytes) || w.log.Cramped(bytes) }
 
@@ -255,11 +248,6 @@ func (w *Writer) Overloaded() bool { return w.log.Buffered() > maxUnsynced || w.
 
 // Tight reports whether writes will soon be throttled if they go on as they are.
 func (w *Writer) Tight() bool { return w.owedShare() > tightAt }
-
-// Admits returns the share of writes that a leader may take otherwise, so that checkpoints keep up.
-func (w *Writer) Admits() float64 {
-	return min(max((shortAt-w.owedShare())/(shortAt-throttleAt), 0), 1)
-}
 
 // RoomBehind returns how far the log may grow before a stream of some age makes it refuse all writes.
 func (w *Writer) RoomBehind(age int64) int64 { return max(w.budget.share(shortAt)-age, 0) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/overload"
 	"github.com/flotilla-db/flotilla/internal/replica/files/cycle"
 )
 
@@ -80,11 +81,22 @@ func (s *Scheduler) plan(owed int64) {
 	p.Plan = cycle.Decide(facts)
 }
 
-// Admits returns the share of writes that leaders may take, so that checkpoints keep up.
-func (s *Scheduler) Admits() float64 { return s.pace.Admits(s.log.Admits(), &s.memory) }
+// Stores returns what the files and the log know of them.
+func (s *Scheduler) Stores() overload.Stores {
+	stores := s.log.Stores()
+	stores.Deltas, stores.MaxDeltas = s.memory.Load()
+	stores.Forecast, stores.OnlyFollows = s.pace.Forecast, s.load.Usage().Calls == 0
+	stores.Urgent = s.hurried.Len() > 0 || s.rushing() || !s.load.CellBusy() || s.impatient() || s.pool.MemoryWanted() || s.piledUp()
+	return stores
+}
 
-// RoomForBulk returns how much more memory deltas may take before writes are throttled.
-func (s *Scheduler) RoomForBulk() int64 { return s.memory.RoomForBulk() }
+func (s *Scheduler) rations() overload.Rations { return overload.Ration(s.Stores()) }
+
+// Admits returns the share of writes with which this node's checkpoints keep up.
+func (s *Scheduler) Admits() float64 { return s.rations().Own }
+
+// Patience says how far the work on files may give way to clients, from one down to zero.
+func (s *Scheduler) Patience() float64 { return s.rations().Patience }
 
 // Behind reports whether the disk is too slow for the load, even if nothing is refused for that yet.
 func (s *Scheduler) Behind() bool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/overload"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -50,7 +51,7 @@ func (p *pass) position(f *File) (pos int64, ok bool) {
 // its hot pages for the few that it has so far, and slow the pass down. So to wait is the quickest way to free
 // even a tight log, until that has no room left.
 func (p *pass) spares(f *File) bool {
-	return len(p.files) > 0 && f.behind() && !f.s.rushing() && f.s.log.Admits() > 0
+	return len(p.files) > 0 && f.behind() && !f.s.rushing() && overload.Ration(f.s.log.Stores()).Own > 0
 }
 
 // settling reports whether work that nobody waits for is put off.

@@ -46,9 +46,6 @@ const (
 	// A replay reads replayChunks times Limits.Chunk at once, and while clients are busy at least
 	// replayRate times that a second: 36 MiB/s by default.
 	replayChunks, replayRate = 4, 72
-	// followerPatience is the most that a node has while it runs no calls, as when it has just returned. Its
-	// disk then keeps to the budget, but hardly rests.
-	followerPatience = 0.1
 	// surveyRate bounds the dirty files that are looked at per tick, on average. calmSurveyRate does
 	// while clients are busy and nothing presses, and always up to a pause of two ticks.
 	surveyRate, calmSurveyRate = 512, 96
@@ -247,19 +244,6 @@ func (s *Scheduler) Unready() int { return s.unready }
 // CanFreeLog reports whether the node can free some entries by its own work.
 func (s *Scheduler) CanFreeLog() bool {
 	return slices.ContainsFunc(s.Dirty(), (*File).owesCheckpoint)
-}
-
-// Patience says how far the work on files may give way to clients: from one, down to zero when
-// somebody waits for that work or a bound is near.
-func (s *Scheduler) Patience() float64 {
-	if s.hurried.Len() > 0 || s.rushing() || !s.load.CellBusy() || s.impatient() ||
-		s.pool.MemoryWanted() || s.piledUp() {
-		return 0
-	}
-	if s.load.Usage().Calls == 0 {
-		return min(s.log.Patience(), followerPatience)
-	}
-	return s.log.Patience()
 }
 
 // limitReplaced takes back the room that the disk cannot spare for snapshots' old hot files.
@@ -534,7 +518,7 @@ func (s *Scheduler) startJobs() {
 // memory to free come up again and again, and must not keep the oldest from ever having theirs.
 func (s *Scheduler) mayRelieve() bool {
 	n := len(s.reliefs)
-	return !s.pace.LogFirst(&s.memory) || len(s.checkpoints) == 0 ||
+	return !s.pace.LogFirst(s.rations()) || len(s.checkpoints) == 0 ||
 		n > 0 && math.IsInf(s.reliefs[n-1].score, 1)
 }
 

@@ -1,5 +1,5 @@
-// Package cycle decides which files are checkpointed next, and what share of the writes a node takes so that its
-// checkpoints keep up. It has no state, clock or I/O.
+// Package cycle decides which files are checkpointed next, and forecasts with what share of the writes the
+// checkpoints would keep up. It has no state, clock or I/O.
 //
 // The log is freed from its old end. So it gives nothing back until all the oldest files have had their checkpoints,
 // which on a slow disk takes minutes, and how full it is warns too late. Two rules make its room last:
@@ -11,7 +11,11 @@
 // [Memory] may bring some files forward, and lower the share further.
 package cycle
 
-import "time"
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/overload"
+)
 
 const (
 	// If many files come due together, they begin early enough to need no more than hurry times the average pace.
@@ -59,15 +63,11 @@ type Plan struct {
 	// Late says that some file will not be done in time. Checkpoints then go on without a pause, and give way to nobody.
 	Late bool
 
-	// fits is the share of writes that would bring each file in time, and binds says that no more may be taken.
-	fits  float64
-	binds bool
-	// lasts is the share with which the log's room would last for ample.
-	lasts float64
+	overload.Forecast
 }
 
 // Idle is the plan of a node that has no file to checkpoint.
-var Idle = Plan{fits: 1}
+var Idle = Plan{Forecast: overload.Forecast{Fits: 1}}
 
 // Decide makes a plan.
 func Decide(f Facts) Plan {
@@ -81,15 +81,16 @@ func Decide(f Facts) Plan {
 		return margin * cost / f.Speed
 	}
 	work := f.Running
-	p := Plan{Begin: f.mustBegin(), fits: share(f.Owed, seconds(work)), lasts: share(f.Owed, ample.Seconds())}
+	p := Plan{Begin: f.mustBegin()}
+	p.Fits, p.Lasts = share(f.Owed, seconds(work)), share(f.Owed, ample.Seconds())
 	for _, file := range f.Files {
 		work += file.Cost
-		p.fits = min(p.fits, share(file.Age, seconds(work)))
+		p.Fits = min(p.Fits, share(file.Age, seconds(work)))
 	}
 	// Until the oldest is due, checkpoints are slow on purpose.
 	overdue := f.LateFor >= patience
-	p.Late = p.fits < 1 && (f.Owed > f.Due || overdue)
-	p.binds = p.Late && overdue
+	p.Late = p.Fits < 1 && (f.Owed > f.Due || overdue)
+	p.Binds = p.Late && overdue
 	return p
 }
 
@@ -113,22 +114,12 @@ func (f Facts) mustBegin() (n int) {
 	return n
 }
 
-// Admits returns the share of writes that leaders may take. marks is that which the log would take by how full it is,
-// which is for when the plan is wrong, or has had no time.
-func (p Plan) Admits(marks float64, m *Memory) float64 {
-	share := min(max(marks, p.lasts), m.admits())
-	if p.binds {
-		return min(share, p.fits)
-	}
-	return share
-}
-
 // FarBehind reports whether the disk is too slow for the load, even if nothing is refused for that yet.
-func (p Plan) FarBehind() bool { return p.fits < farBehind }
+func (p Plan) FarBehind() bool { return p.Fits < farBehind }
 
 // LogFirst reports whether the oldest files go before those that would free most memory. Those come up again and
 // again, and the oldest may free none, so neither may have the disk to itself.
-func (p Plan) LogFirst(m *Memory) bool { return p.Late && p.fits <= max(m.ramp(), 0) }
+func (p Plan) LogFirst(r overload.Rations) bool { return p.Late && p.Fits <= r.Memory }
 
 // Relief ranks a file that has so much memory to free. With the least work for the disk in all, each is checkpointed
 // when the memory that it has taken, times how long for, is the same multiple of its cost.

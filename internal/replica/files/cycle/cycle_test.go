@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/overload"
 )
 
 const mib = 1 << 20
@@ -58,9 +60,11 @@ func TestDecide(t *testing.T) {
 			m.Change(1, 0, 1)
 		}
 		p := Decide(facts)
-		admits := p.Admits(c.marks, &m)
-		if p.Begin != c.begin || p.Late != c.late || math.Abs(admits-c.admits) > 1e-9 || p.LogFirst(&m) != c.logFirst {
-			t.Errorf("%s: %+v admits %v, and the log goes first: %v", name, p, admits, p.LogFirst(&m))
+		// The marks of a log of 1,600 lie between 1,300 and 1,500.
+		r := m.rations(overload.Stores{Forecast: p.Forecast, Owed: 1500 - int64(200*c.marks), Capacity: 1600})
+		admits := r.Writes
+		if p.Begin != c.begin || p.Late != c.late || math.Abs(admits-c.admits) > 1e-9 || p.LogFirst(r) != c.logFirst {
+			t.Errorf("%s: %+v admits %v, and the log goes first: %v", name, p, admits, p.LogFirst(r))
 		}
 	}
 }

@@ -8,8 +8,7 @@ const fileShare = 8
 //
 //	11/16 of the limit   files are checkpointed ahead of their turn
 //	13/16                that no longer gives way to clients
-//	7/8 to 15/16         leaders refuse a growing share of the writes
-//	15/16 to 1           they take a trickle, which has to last through a long checkpoint
+//	7/8                  leaders refuse a growing share of the writes: see package overload
 //	1, in deltas         followers leave further entries in the log
 //
 // While the node is short of memory, the first two marks are shares of soft, and the others of hard.
@@ -57,21 +56,5 @@ func (m *Memory) Tight() bool { return m.pressure > m.hard*3/4 }
 // HasRoom reports whether followers may take more deltas.
 func (m *Memory) HasRoom() bool { return m.pending < m.hard }
 
-// admits returns the share of writes that leaders may take.
-func (m *Memory) admits() float64 {
-	const trickle = 1.0 / 8
-	if m.load() >= 1 {
-		return 0
-	}
-	return max(m.ramp(), trickle)
-}
-
-// RoomForBulk returns how much more memory deltas may take before writes are throttled.
-func (m *Memory) RoomForBulk() int64 {
-	return int64((7.0/8 - m.load()) * float64(m.hard))
-}
-
-// ramp is that share without the trickle. It is negative while that uses up the last of the memory.
-func (m *Memory) ramp() float64 { return min(15-16*m.load(), 1) }
-
-func (m *Memory) load() float64 { return float64(max(m.pressure, m.pending/2)) / float64(m.hard) }
+// Load returns how much of its limit counts as taken, when writes are rationed.
+func (m *Memory) Load() (taken, limit int64) { return max(m.pressure, m.pending/2), m.hard }

@@ -1,6 +1,17 @@
 package cycle
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/overload"
+)
+
+func (m *Memory) rations(s overload.Stores) overload.Rations {
+	s.Deltas, s.MaxDeltas = m.Load()
+	return overload.Ration(s)
+}
+
+func (m *Memory) admits() float64 { return m.rations(overload.Stores{}).Writes }
 
 func TestPendingChangesMakeRoomBeforeWritesAreRefused(t *testing.T) {
 	m := NewMemory(960)
