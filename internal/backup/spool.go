@@ -36,6 +36,9 @@ type Spool struct {
 	archive *Archive
 	node    string
 	SpoolDisk
+	// Hurried, if it is set, has packs written and sent at an even pace for as long as it returns false.
+	Hurried func() bool
+
 	seq uint64 // belongs to the caller of Add
 	// These belong to the caller of Upload.
 	erased               map[uint64]bool
@@ -52,7 +55,11 @@ func (a *Archive) Spool(node string, on SpoolDisk) *Spool {
 // Add makes the next pack. Unless it fails, it frees the runs.
 func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
 	p := s.nextPack(runs)
-	err := s.write(p, s.archive.packing(p.Key(), p.sections, s.sealRuns(p, runs)))
+	var size int64
+	for _, r := range runs {
+		size += r.Size
+	}
+	err := s.write(p, s.spread(s.archive.packing(p.Key(), p.sections, s.sealRuns(p, runs)), size))
 	if err != nil {
 		return p, err
 	}
@@ -119,7 +126,7 @@ func (s *Spool) uploadWhole(ctx context.Context, p *Pack) error {
 		return asRot(err)
 	}
 	defer f.Close()
-	all := f.reader(0, p.Size)
+	all := s.spread(f.reader(0, p.Size), p.Size)
 	_, err = putPack(ctx, s.archive, p.Key(), slices.Clone(p.sections), func(i int) (io.Reader, error) {
 		return s.archive.key.checked(p.sections[i].label(), io.LimitReader(all, p.sections[i].Size)), nil
 	})

@@ -17,6 +17,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -158,6 +159,8 @@ type Saver struct {
 	opened   chan struct{}
 
 	packNow, checkKeyNow, tidyNow, remainsNow, takeBackNow bell
+	// awaitedAt is that of the last call of packAtOnce.
+	awaitedAt atomic.Pointer[time.Time]
 
 	largeMend turn       // admits one at a time
 	scanning  sync.Mutex // orders scans, so that none replaces a later one
@@ -260,9 +263,7 @@ func (s *Saver) Run(ctx context.Context) {
 	for range baseWriters {
 		go s.work(ctx, bases)
 	}
-	for s.pack(); s.packNow.wait(ctx, packEvery); {
-		s.pack()
-	}
+	s.keepPacking(ctx)
 	s.pack()
 	last, cancel := context.WithTimeout(lasting, lastPackTime)
 	defer cancel()
