@@ -14,6 +14,8 @@ const (
 	// A base follows logs of twice the file's size, but of minLogs at least, and any change that is
 	// oldestChange old. So a restore reads at most three times the file.
 	minLogs, oldestChange = 1 << 20, 7 * day
+	// It begins at baseLead of either, and until the rest has passed goes slowly. Those of a new archive fall due together.
+	baseLead = 15.0 / 16
 	// planAgainInGap is how often a chain is looked for anew while a gap is recent: the packs of a node
 	// that was cut off may yet close it.
 	planAgainInGap = 5 * time.Minute
@@ -215,12 +217,17 @@ func (d *database) mayYetBeMended() bool {
 	return d.wantsMend() && time.Duration(d.failedMends)*retryAfter < handoverTime
 }
 
+// outgrowsBase reports whether its chain has come to some part of the limits.
+func (d *database) outgrowsBase(now time.Time, part float64) bool {
+	return float64(d.logged) > part*float64(max(2*d.File.Size, minLogs)) ||
+		d.logged > 0 && now.Sub(d.baseAt) > time.Duration(part*float64(oldestChange))
+}
+
 func (d *database) nextBaseJob(now time.Time) job {
 	if !d.tenant() || !d.plan.wantedAt.IsZero() || !d.hasDocument() || d.mayYetBeMended() {
 		return nil
 	}
-	if d.base != soundBase || d.logged > max(2*d.File.Size, minLogs) ||
-		d.logged > 0 && now.Sub(d.baseAt) > oldestChange {
+	if d.base != soundBase || d.outgrowsBase(now, baseLead) {
 		return (*Saver).saveBase
 	}
 	if d.expired {
@@ -237,13 +244,15 @@ func (s *Saver) scan() {
 	replicas := s.o.Source.Replicas()
 	s.update(func() {
 		led, present := map[uint64]*database{}, make(map[uint64]presence, len(replicas))
+		s.lacksBase = false
 		for _, r := range replicas {
 			p, known := s.replicas[r.Group]
 			if !known && r.Founding {
 				p.began = s.scannedAt
 			}
 			if r.Current {
-				led[r.Group] = s.see(r, at, p.began)
+				d := s.see(r, at, p.began)
+				led[r.Group], s.lacksBase = d, s.lacksBase || d.tenant() && d.base != soundBase
 			}
 			p.name, p.tenant, p.retains, p.applied = r.Name, r.Name != "", r.Retains, r.Applied
 			if r.Deleted && p.deleted.IsZero() {

@@ -311,12 +311,14 @@ func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 	if was.base != noBase {
 		from.Time = max(from.Time, was.fileSavedAt.UnixMicro())
 	}
+	content := backup.File(file)
 	if was.base == soundBase {
 		if err := s.saveChanges(ctx, d); err != nil {
 			return err
 		}
+		content = backup.AtLeisure(file, func() bool { return s.baseHurries(d) })
 	}
-	o, err := s.archive.PutBase(ctx, was.Database, from, to, file)
+	o, err := s.archive.PutBase(ctx, was.Database, from, to, content)
 	if err != nil {
 		return err
 	}

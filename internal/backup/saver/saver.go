@@ -183,6 +183,7 @@ type Saver struct {
 	sampledAt   time.Time // when a report last had some looked for
 	scannedAt   time.Time
 	hasHeads    bool // in the archive
+	lacksBase   bool // some database that it leads, as of the last scan
 	packedAt    time.Time
 	packs       *backup.Packs
 	queue       []*queued      // in the spool, and not yet in the archive

@@ -44,3 +44,11 @@ func (s *Saver) packsHurry() bool {
 	defer s.mu.Unlock()
 	return len(s.queue) > 1 || s.leftover > 0
 }
+
+// baseHurries reports whether one that replaces a sound base is late, or keeps other work waiting.
+func (s *Saver) baseHurries(d *database) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	return s.lacksBase || s.databases[d.Group] != d || d.nextLightJob(now) != nil || d.outgrowsBase(now, 1)
+}

@@ -76,3 +76,34 @@ func TestNoPackIsSpreadThatSomebodyWaitsFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAWeeklyBaseGoesSlowlyUnlessSomethingWaits(t *testing.T) {
+	const size = 40 << 20
+	for name, c := range map[string]struct {
+		meanwhile func(*database)
+		slow      bool
+	}{
+		"nothing":             {func(*database) {}, true},
+		"its settings":        {func(d *database) { d.documented = nil }, false},
+		"the end of the week": {func(d *database) { d.baseAt = d.baseAt.Add(-day) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w, n, _ := busyWorld(t)
+				w.writeAt(w.groups[0], []byte{1}, size)
+				time.Sleep(2 * packEvery)
+				n.update(func() { n.databases[1].baseAt = time.Now().Add(time.Hour - oldestChange) })
+				time.Sleep(time.Second)
+				n.update(func() { c.meanwhile(n.databases[1]) })
+				time.Sleep(packEvery + time.Second)
+				if slow := len(w.objects(".base")) == 1; slow != c.slow {
+					t.Errorf("slow is %v", slow)
+				}
+				if time.Sleep(time.Minute); len(w.objects(".base")) != 2 {
+					t.Error("it has not ended")
+				}
+				w.want(OK)
+			})
+		})
+	}
+}
