@@ -12,11 +12,14 @@ const (
 	// It outruns the packs that come meanwhile by regroupLead, and ends within regroupTime.
 	regroupLead, regroupTime = 4, regroupPatience * 3 / 4
 	slowestRegrouping        = 4 << 20 // bytes a second
+	// Unless it is hurried, it keeps only this part of that pace.
+	leisure = 3.0 / 8
 )
 
 // A pace spreads reads evenly. It is safe for concurrent use, and nil has none wait.
 type pace struct {
 	bytesPerSecond float64
+	hurried        func() bool // nil always is
 
 	mu   sync.Mutex
 	next time.Time
@@ -40,9 +43,13 @@ func (p *pace) wait(ctx context.Context, bytes int64) {
 	if p == nil {
 		return
 	}
+	rate := p.bytesPerSecond
+	if p.hurried != nil && !p.hurried() {
+		rate *= leisure
+	}
 	p.mu.Lock()
 	pause := time.Until(p.next)
-	p.next = p.next.Add(time.Duration(float64(bytes) / p.bytesPerSecond * float64(time.Second)))
+	p.next = p.next.Add(timeFor(bytes, rate))
 	p.mu.Unlock()
 	if pause > 0 {
 		select {

@@ -36,8 +36,8 @@ type Spool struct {
 	archive *Archive
 	node    string
 	SpoolDisk
-	// Hurried, if it is set, has packs written and sent at an even pace for as long as it returns false.
-	Hurried func() bool
+	// Each of these may be set, and then has its work go slowly for as long as it returns false.
+	PacksHurry, RegroupingHurries func() bool
 
 	seq uint64 // belongs to the caller of Add
 	// These belong to the caller of Upload.
@@ -190,6 +190,7 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 		return err
 	}
 	byGroup, until, pace := map[uint64][]part{}, time.Now().Add(regroupPatience), regroupPace(packs)
+	pace.hurried = s.RegroupingHurries
 	for _, p := range packs {
 		for _, section := range p.sections {
 			next := part{section: section, pack: p, until: until, pace: pace, archived: p.Unspooled}

@@ -48,10 +48,10 @@ func SpreadOf(size int64) time.Duration {
 
 // spread returns a reader that gives a pack of about some size, a slice at a time.
 func (s *Spool) spread(r io.Reader, size int64) io.Reader {
-	if s.Hurried == nil {
+	if s.PacksHurry == nil {
 		return r
 	}
-	return &spreadReader{from: r, spread: newSpread(size, SpreadOf(size), s.Hurried)}
+	return &spreadReader{from: r, spread: newSpread(size, SpreadOf(size), s.PacksHurry)}
 }
 
 type spreadReader struct {

@@ -190,7 +190,8 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 				d.queued--
 				d.settle(at)
 			}
-			if s.regroupDue() {
+			if !s.regrouping.called && s.regroupDue() {
+				s.regrouping.called = true
 				s.tidyNow.ring()
 			}
 		})
@@ -203,10 +204,14 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 func (s *Saver) regroupDue() bool {
 	var size amount
 	size.add(1, s.uploaded...)
-	large := size.bytes >= regroupBytes || size.sections >= regroupSections || size.onDisk >= max(s.spoolLimit/2, 1)
-	return size.bytes > 0 && (large ||
-		time.Since(time.UnixMicro(s.uploaded[0].Time)) >= regroupAfter ||
-		s.uploaded[0].Time <= s.lostPack.at.UnixMicro()) // the spool still has it
+	// With the packs that come meanwhile, they then take five eighths of the spool.
+	large := size.bytes >= regroupBytes || size.sections >= regroupSections || size.onDisk >= max(s.spoolLimit/8*3, 1)
+	return size.bytes > 0 && (large || time.Since(time.UnixMicro(s.uploaded[0].Time)) >= regroupAfter || s.spoolHasLostPack())
+}
+
+// spoolHasLostPack needs s.mu.
+func (s *Saver) spoolHasLostPack() bool {
+	return len(s.uploaded) > 0 && s.uploaded[0].Time <= s.lostPack.at.UnixMicro()
 }
 
 // Tidy has the packs looked at now, as after an erasure.
@@ -377,14 +382,16 @@ func (s *tidier) regroup(ctx context.Context, view *backup.PackView) error {
 		}
 	}
 	s.update(func() {
-		if due := s.regroupDue() || anyHolds(s.uploaded, erased); due && s.unfinished == nil {
-			s.unfinished = s.uploaded
+		s.regrouping.called = s.unfinished != nil
+		if erases := anyHolds(s.uploaded, erased); (erases || s.regroupDue()) && s.unfinished == nil {
+			s.unfinished, s.regrouping = s.uploaded, regroupState{called: true, atLeisure: !erases && !s.spoolHasLostPack()}
 		}
 	})
 	own := s.unfinished
 	if len(own) == 0 {
 		return s.regroupAbandoned(ctx, view, erased)
 	}
+	defer s.update(func() { s.regrouping = regroupState{} })
 	if err := s.file(ctx, own); err != nil {
 		return err
 	}

@@ -192,6 +192,7 @@ type Saver struct {
 	leftover    int64 // the bytes that earlier processes have left in the spool
 	spoolLimit  int64 // as of the last pack
 	chores      [numChores]attempt
+	regrouping  regroupState
 	// verifyFrom is when an operator last asked for everything to be read back, and drillFrom restored too.
 	verifyFrom, drillFrom time.Time
 	// lostPack is the last sign that one was lost or damaged, and doubt the last backup.PackView.Doubt.

@@ -107,3 +107,33 @@ func TestAWeeklyBaseGoesSlowlyUnlessSomethingWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestARegroupingGoesSlowlyUnlessSomethingWaits(t *testing.T) {
+	took := func(meanwhile func(*node)) (length time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			w, n, _ := busyWorld(t)
+			w.set(func() { w.stuck = true })
+			const limit = 100 << 20
+			n.update(func() { n.o.SpoolLimit = limit })
+			var began time.Time
+			w.writeBusily(40*time.Second, func() {
+				n.Saver.mu.Lock()
+				runs, taken := n.chores[regrouping].runsFor(), n.spooled.onDisk
+				n.Saver.mu.Unlock()
+				if runs > 0 && began.IsZero() {
+					began = time.Now()
+					meanwhile(n)
+				} else if runs == 0 && !began.IsZero() && length == 0 {
+					length = time.Since(began)
+				}
+				if taken > limit/4*3 {
+					t.Fatalf("the spool has %d MiB", taken>>20)
+				}
+			})
+		})
+		return length
+	}
+	if slow, hurried := took(func(*node) {}), took((*node).Tidy); hurried == 0 || slow < hurried*4/3 {
+		t.Errorf("it took %v, and %v after an erasure", slow, hurried)
+	}
+}
