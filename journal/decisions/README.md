@@ -13,6 +13,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [salvage.md](salvage.md): plain files from whatever is left.
 - [backup.md](backup.md): one upload a node, and the bucket's listing as the only index.
 - [bucket-requests.md](bucket-requests.md): watching costs no request, idle nodes look seldom, and a regrouping is spread.
+- [backup-beside-the-load.md](backup-beside-the-load.md): what fell due in lumps at 30,000 writes a second, and how each was spread.
 - [lives-of-a-name.md](lives-of-a-name.md): which database had a name when, and how a deletion is saved.
 - [backup-reserve.md](backup-reserve.md): a second holder for what is not saved.
 - [restore-in-place.md](restore-in-place.md): a restore is one write, and needs no fence.

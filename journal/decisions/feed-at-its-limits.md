@@ -80,4 +80,6 @@ All on three shared CPUs, with the nodes on them too.
 | The mirror's CPU for 30,000 postings, three times in turn | 1.06, 1.03, 1.11 s | 1.40, 1.53, 1.27 s |
 | A posting's CPU at its leader beyond that without the feed, twice in turn; too noisy to show a difference | 35, 16 µs | 11, 17 µs |
 
-Month end with the feed and the mirror has not been run again.
+Month end held with the feed on and a mirror following, in one audited run. Three secure reference nodes took 9,000 writes a second, which loads each as 15,000 load five, on 240 busy firms of a fifth of the size.
+Over 120 s p50 was 11 ms, p99 42, and 106 in the worst 10 s, while the host took 0.1%. The mirror had one CPU, copied the 600 databases in 27 s beside the load, and then lagged by under 0.1 s.
+The minute before, in which the load began, the feed was turned on and the mirror copied, refused 32 calls and had a p99 of 213 ms in its worst 10 s. Five nodes at full size were not tried.
