@@ -1,6 +1,8 @@
 package healing
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,5 +121,8 @@ func awaitHealing(t *testing.T, tr *trial, usual []*stream) {
 				t.Fatalf("the cluster has not healed: %v", err)
 			}
 		}
+		calls := slices.DeleteFunc(s.record(), func(r record) bool { return !r.ended.After(ended) })
+		slowest := slices.MaxFunc(calls, func(a, b record) int { return cmp.Compare(a.ended.Sub(a.began), b.ended.Sub(b.began)) })
+		t.Logf("%s have healed; the slowest took %v, on %s: %v", s.name, slowest.ended.Sub(slowest.began).Round(time.Millisecond), s.names[slowest.database], slowest.err)
 	}
 }

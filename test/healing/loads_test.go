@@ -52,18 +52,22 @@ func post(ctx context.Context, db *sql.DB, ref int, more ...flotilla.Statement) 
 	return err
 }
 
+// A batch or a transaction revalues all accounts. That costs a node enough that a few CPUs can offer five times what holds.
+const revalue = "UPDATE accounts SET balance = balance + ?"
+
+var accounts = schemaOf("CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance)", "INSERT INTO accounts SELECT x, 0 FROM "+series(2000))
+
 var batches = &load{
 	name: "batches", databases: size{12, 240}, callers: 256, most: size{5000, 100_000},
-	schema: schemaOf("CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance)", "INSERT INTO accounts SELECT x, 0 FROM "+series(400)),
-	// It costs a node enough that a few CPUs can offer five times what holds.
+	schema: accounts,
 	call: func(ctx context.Context, db *sql.DB, ref int) error {
-		return post(ctx, db, ref, flotilla.SQL("UPDATE accounts SET balance = balance + ?", ref%7))
+		return post(ctx, db, ref, flotilla.SQL(revalue, ref%7))
 	},
 }
 
 var transactions = &load{
 	name: "transactions", databases: size{12, 240}, callers: 128, most: size{5000, 100_000},
-	schema: schemaOf(),
+	schema: accounts,
 	call: func(ctx context.Context, db *sql.DB, ref int) error {
 		return flotilla.Transact(ctx, db, func(tx *sql.Tx) error {
 			var last int
@@ -74,7 +78,7 @@ var transactions = &load{
 			} else if _, err := tx.ExecContext(ctx, addLine, ref, 1); err != nil {
 				return err
 			}
-			_, err := tx.ExecContext(ctx, addLine, ref, -1)
+			_, err := tx.ExecContext(ctx, revalue+"; "+addLine, ref%7, ref, -1)
 			return err
 		})
 	},
