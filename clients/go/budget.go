@@ -16,7 +16,7 @@ import (
 //   - A client's budget is spent once its calls have been held up faster than those were served, for some seconds on end.
 //     A job that starts many calls at once, or has a fixed number of workers, never spends it.
 //   - While it is spent, overload holds a call for only a short time, and a database gets one repeat for each success.
-//   - A database that has served nobody for some seconds gets a few repeats a second, however many calls wait for it.
+//   - A database that has served nobody for some seconds gets one attempt at a time, however many calls wait for it.
 //
 // See journal/decisions/retry-budget.md.
 const (
@@ -30,8 +30,9 @@ const (
 	maxHold = 3 * time.Second
 	// maxCredit is how many successes a database can save up. Without any, it gets a repeat every overloadGap.
 	maxCredit, overloadGap = 10, time.Second
-	// A database counts as away after longer than any failover, and then gets a repeat every awayGap.
-	awayAfter, awayGap = 3 * time.Second, 100 * time.Millisecond
+	// A database counts as away after longer than any failover. Its repeats are then awayGap apart, and any attempt
+	// waits up to askingGap for the last, which may hold a connection to a node that is well.
+	awayAfter, awayGap, askingGap = 3 * time.Second, 100 * time.Millisecond, time.Second
 
 	// After a refusal for overload, another node would only pass the call on. Yet one attempt in so many goes there,
 	// since the node that refuses may have lost its cluster.
@@ -92,12 +93,15 @@ func (b *budget) isSpent() bool {
 	return time.Now().Before(b.spentUntil)
 }
 
-// A pace is that of one database's repeats.
+// A pace is that of one database's reads, or of its other calls, which a full disk or a lock can stop by themselves.
 type pace struct {
 	mu           sync.Mutex
 	credit       int
-	failingSince time.Time // zero if the last attempt was served
-	repeated     time.Time
+	rationed     time.Time // when a repeat after overload last went
+	failingSince time.Time // zero if its leader has answered the last attempt
+	asked        time.Time // when one last began or failed since then
+	turn         int       // counts those that began
+	isAsking     bool      // the last of them is under way
 }
 
 func (p *pace) noteServed() {
@@ -106,27 +110,49 @@ func (p *pace) noteServed() {
 	p.credit, p.failingSince = min(p.credit+1, maxCredit), time.Time{}
 }
 
-// allows reports whether a repeat may go now. isRationed says that it follows overload, and that the budget is spent.
-func (p *pace) allows(isRationed bool) bool {
+func (p *pace) noteFailed(turn int, isOverload bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Now()
-	if p.failingSince.IsZero() {
-		p.failingSince = now
+	if p.asked, p.isAsking = time.Now(), p.isAsking && turn != p.turn; isOverload {
+		p.failingSince = time.Time{}
+	} else if p.failingSince.IsZero() {
+		p.failingSince = p.asked
 	}
-	switch {
-	case isRationed && p.credit > 0:
-		p.credit--
-	case isRationed && now.Sub(p.repeated) < overloadGap, now.Sub(p.failingSince) >= awayAfter && now.Sub(p.repeated) < awayGap:
+}
+
+// takeTurn reports whether an attempt may go now, as far as the database may be away.
+func (p *pace) takeTurn(isRepeat bool) (turn int, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.failingSince.IsZero() {
+		return 0, true
+	}
+	switch since := time.Since(p.asked); {
+	case since > awayAfter: // nobody has asked, so nothing is known
+		p.failingSince = time.Time{}
+	case time.Since(p.failingSince) < awayAfter:
+	case p.isAsking && since < askingGap, isRepeat && since < awayGap:
+		return 0, false
+	}
+	p.asked, p.isAsking, p.turn = time.Now(), true, p.turn+1
+	return p.turn, true
+}
+
+// takeRation reports whether a repeat after overload may go now, while the budget is spent.
+func (p *pace) takeRation() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.credit == 0 && time.Since(p.rationed) < overloadGap {
 		return false
 	}
-	p.repeated = now
+	p.credit, p.rationed = max(p.credit-1, 0), time.Now()
 	return true
 }
 
 // A hold is what a call keeps of all this.
 type hold struct {
 	isCounted     bool
+	turn          int // of its latest attempt
 	pauses        int
 	overloadSince time.Time
 	overloads     int // the pauses for that
@@ -134,6 +160,21 @@ type hold struct {
 
 // finishes reports whether the request is part of an open transaction. The budget never holds that back.
 func (k kind) finishes() bool { return k.once || k.endsTransaction }
+
+func (c *call) pace() *pace {
+	if c.kind == kindRead || c.begins && !c.takesLock() {
+		return &c.readPace
+	}
+	return &c.writePace
+}
+
+// askedWait is that of the last attempt that failed.
+func (c *call) askedWait() time.Duration {
+	if c.last == nil {
+		return 0
+	}
+	return c.last.wait
+}
 
 func (c *call) noteHeldUp() {
 	if !c.hold.isCounted && !c.finishes() {
@@ -143,16 +184,16 @@ func (c *call) noteHeldUp() {
 }
 
 func (c *call) noteServed() {
-	if c.pace.noteServed(); c.hold.isCounted {
+	if c.pace().noteServed(); c.hold.isCounted {
 		c.client.budget.count(0, 1)
 	}
 }
 
-// nextPause returns how long to wait before the call may be repeated, unless it is to give up.
+// nextPause returns how long to wait before the next attempt, unless it is to give up.
 func (c *call) nextPause() (_ time.Duration, goesOn bool) {
 	c.noteHeldUp()
 	h := &c.hold
-	if c.last.wait == 0 {
+	if c.askedWait() == 0 {
 		h.pauses++
 		return pause(h.pauses), true
 	}
@@ -173,15 +214,18 @@ func errOverBudget(why string) *Error {
 	return &Error{Outcome: ErrNotApplied, Code: hrana.CodeNotApplied, Message: "gave up early, since calls come faster than the cluster serves them: " + why}
 }
 
-// mayRepeat comes after a pause.
-func (c *call) mayRepeat() bool {
-	isOverload := c.last.wait > 0
+// maySend reports whether the call may make an attempt now.
+func (c *call) maySend() bool {
 	if c.finishes() {
 		return true
-	} else if isOverload && c.givesUpAfter(time.Since(c.hold.overloadSince)) {
-		return false
+	} else if c.askedWait() > 0 && c.client.budget.isSpent() {
+		return !(c.hold.overloads > 0 && c.givesUpAfter(time.Since(c.hold.overloadSince))) && c.pace().takeRation()
 	}
-	return c.pace.allows(isOverload && c.client.budget.isSpent())
+	turn, ok := c.pace().takeTurn(c.last != nil)
+	if ok {
+		c.hold.turn = turn
+	}
+	return ok
 }
 
 // asksFirst reports whether the next attempt waits for a node's consent before it sends its body.

@@ -219,3 +219,21 @@ func TestALargeBodyIsNotSentTwiceForAStall(t *testing.T) {
 		}
 	})
 }
+
+func TestWritesThatWaitAndFailHoldUpNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, db := connect(t, script(func(l *link, r *http.Request, body []byte, deliver func() []byte) (*http.Response, error) {
+			if r.Header.Get("Idempotency-Key") == "" {
+				return respond(200, deliver())
+			}
+			time.Sleep(time.Second)
+			return refusedWith(hrana.CodeNotApplied)(l, r, body, deliver)
+		}), Config{})
+		writes := offer(50, 10*time.Second, insertInto(db))
+		began := time.Now()
+		if check(t, db.Ping()); time.Since(began) > 0 {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		writes.Wait()
+	})
+}

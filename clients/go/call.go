@@ -106,7 +106,7 @@ func (d *database) call(ctx context.Context, r request) (*reply, *Error) {
 }
 
 // run returns neither if the time is up.
-func (c *call) run(ctx context.Context) (served *reply, _ *Error) {
+func (c *call) run(ctx context.Context) (served *reply, err *Error) {
 	var timeout <-chan time.Time
 	if _, bounded := ctx.Deadline(); !bounded {
 		timeout = time.After(c.client.config.Timeout)
@@ -117,16 +117,32 @@ func (c *call) run(ctx context.Context) (served *reply, _ *Error) {
 		}
 		defer func(placed time.Time) { c.lockers.leave(placed, served != nil) }(time.Now())
 	}
-	// An attempt starts when next is due, the scout is back, or a pause is over and the budget allows.
-	var next, paused <-chan time.Time
+	// An attempt starts when next is due, or the scout is back, if the budget allows.
+	var next <-chan time.Time
 	var scout <-chan struct{}
 	var patience time.Duration
-	start := func() {
-		c.dropUnsent()
-		if next, paused, scout = nil, nil, c.awaitScout(); scout != nil {
-			next = time.After(scoutPatience)
-			return
+	takePause := func() *Error {
+		wait, goesOn := c.nextPause()
+		if limit := c.client.config.RetryFor; limit > 0 && c.last != nil && time.Since(c.firstFailure) >= limit {
+			return c.last.err
+		} else if !goesOn {
+			return errOverBudget(c.last.err.Message)
 		}
+		next = time.After(wait)
+		return nil
+	}
+	start := func() *Error {
+		if next, scout = nil, c.awaitScout(); scout != nil {
+			c.dropUnsent()
+			next = time.After(scoutPatience)
+			return nil
+		} else if maySend := c.maySend(); !maySend && len(c.running) == 0 {
+			return takePause()
+		} else if !maySend {
+			next = time.After(askingGap)
+			return nil
+		}
+		c.dropUnsent()
 		n := c.client.nodes.pick(c.database, c.token, c.failedNode())
 		if patience == 0 {
 			patience = c.patienceAt(n)
@@ -136,8 +152,9 @@ func (c *call) run(ctx context.Context) (served *reply, _ *Error) {
 		if c.start(ctx, n); patience > 0 {
 			next = time.After(patience)
 		}
+		return nil
 	}
-	for start(); ; {
+	for err = start(); err == nil; {
 		select {
 		case a := <-c.ended:
 			if reply := c.note(a); reply != nil {
@@ -149,38 +166,24 @@ func (c *call) run(ctx context.Context) (served *reply, _ *Error) {
 			} else if c.isHopeless(a) {
 				a.err.Retryable = a.err.Retryable && c.once // which a new transaction mends, unlike a bad address
 				return nil, a.err
-			} else if len(c.running) > 0 || scout != nil {
-				continue
-			}
-		case <-paused:
-			if c.mayRepeat() {
-				start()
-				continue
+			} else if len(c.running) == 0 && scout == nil {
+				err = takePause()
 			}
 		case <-next:
-			start()
-			continue
+			err = start()
 		case <-scout:
-			start()
-			continue
+			err = start()
 		case <-c.stalled:
 			if scout == nil {
-				start()
+				err = start()
 			}
-			continue
 		case <-timeout:
 			return nil, nil
 		case <-ctx.Done():
 			return nil, nil
 		}
-		wait, goesOn := c.nextPause()
-		if limit := c.client.config.RetryFor; limit > 0 && time.Since(c.firstFailure) >= limit {
-			return nil, c.last.err
-		} else if !goesOn {
-			return nil, errOverBudget(c.last.err.Message)
-		}
-		next, paused = nil, time.After(wait)
 	}
+	return nil, err
 }
 
 func (c *call) patienceAt(n *node) time.Duration {
@@ -259,6 +262,9 @@ func (c *call) note(a *attempt) *reply {
 	}
 	if a.err.Code == "" {
 		c.client.nodes.noteFailure(a.node)
+	}
+	if a.err.Retryable && !c.finishes() {
+		c.pace().noteFailed(c.hold.turn, a.wait > 0)
 	}
 	if a.stranger && a.node.given {
 		c.strangers++

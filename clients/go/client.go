@@ -132,15 +132,15 @@ func (c *Client) Close() (err error) {
 
 // A database is the connector behind one sql.DB.
 type database struct {
-	client  *Client
-	name    string
-	closed  func()
-	leader  atomic.Pointer[node]          // as the last answer named it, or nil
-	served  atomic.Bool                   // some call has had its answer
-	scout   atomic.Pointer[chan struct{}] // see scout.go
-	lockers line
-	pace    pace
-	home    string // its cluster, as the last answer at a given address named it; guarded by nodes.mu
+	client              *Client
+	name                string
+	closed              func()
+	leader              atomic.Pointer[node]          // as the last answer named it, or nil
+	served              atomic.Bool                   // some call has had its answer
+	scout               atomic.Pointer[chan struct{}] // see scout.go
+	lockers             line
+	readPace, writePace pace
+	home                string // its cluster, as the last answer at a given address named it; guarded by nodes.mu
 }
 
 var databaseName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)

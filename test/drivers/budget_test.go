@@ -169,6 +169,26 @@ var budgetCases = map[string]func(*stage){
 			s.Errorf("%d attempts in %v, want at most %d", len(late), length, most)
 		}
 	},
+	"a database that is away holds few connections, however many calls come": func(s *stage) {
+		const gap, calls, settled = 50 * time.Millisecond, 160, 4 * time.Second
+		back := make(chan struct{})
+		time.AfterFunc(gap*calls, func() { close(back) })
+		all := s.treat(func(so []arrival) treatment {
+			if len(so) == 1 {
+				return unavailable
+			}
+			<-back
+			return passOn
+		})
+		began := time.Now()
+		s.expect(arriving(gap, times(calls, insert("a"))...), succeeded, rowsOf(calls, "a"))
+		late := slices.DeleteFunc(slices.Clone(all()), func(a arrival) bool {
+			return a.at.Sub(all()[1].at) < settled || a.at.Sub(began) > gap*calls-time.Second
+		})
+		if len(late) > 40 { // it should be one a second, and was over a hundred
+			s.Errorf("it got %d attempts in its last few seconds", len(late))
+		}
+	},
 	"a large body that was refused waits for the node's consent": func(s *stage) {
 		all := s.treat(while(overloaded, func(so []arrival) bool { return len(so) <= 2 }))
 		s.expect(statement("INSERT INTO t VALUES (length('"+strings.Repeat("a", 300_000)+"'))"), succeeded, "300000")

@@ -12,9 +12,11 @@ const MAX_HOLD = 3000;
 // How many successes a database can save up. Without any, it gets a repeat every OVERLOAD_GAP.
 const MAX_CREDIT = 10;
 const OVERLOAD_GAP = 1000;
-// A database counts as away after longer than any failover, and then gets a repeat every AWAY_GAP.
+// A database counts as away after longer than any failover. Its repeats are then AWAY_GAP apart, and any attempt
+// waits up to ASKING_GAP for the last, which may hold a connection to a node that is well.
 export const AWAY_AFTER = 3000;
 const AWAY_GAP = 100;
+const ASKING_GAP = 1000;
 /** After a refusal for overload, another node would only pass the call on. Yet one attempt in so many goes there, since the node may have lost its cluster. */
 export const ELSEWHERE_EVERY = 3;
 /** A larger body waits for a node's consent, if that is likely to refuse it. */
@@ -36,12 +38,45 @@ export const overBudget = (why: string): Failure => ({
   message: `gave up early, since calls come faster than the cluster serves them: ${why}`,
 });
 
-/** That of one database's repeats. */
-interface Pace {
-  credit: number;
-  /** Undefined if the last attempt was served. */
-  failingSince: number | undefined;
-  repeated: number;
+/** That of one database's reads, or of its other calls, which a full disk or a lock can stop by themselves. */
+export class Pace {
+  #credit = 0;
+  /** When a repeat after overload last went. */
+  #rationed = -Infinity;
+  /** Undefined if its leader has answered the last attempt. */
+  #failingSince: number | undefined;
+  /** When one last began or failed since then, how many have begun, and whether the last of them is under way. */
+  #asked = 0;
+  #turn = 0;
+  #isAsking = false;
+
+  noteServed(): void {
+    [this.#credit, this.#failingSince] = [Math.min(this.#credit + 1, MAX_CREDIT), undefined];
+  }
+
+  noteFailed(turn: number, isOverload: boolean): void {
+    this.#asked = performance.now();
+    this.#isAsking &&= turn !== this.#turn;
+    this.#failingSince = isOverload ? undefined : (this.#failingSince ?? this.#asked);
+  }
+
+  /** Returns undefined if an attempt must wait, since the database is away. */
+  takeTurn(isRepeat: boolean): number | undefined {
+    if (this.#failingSince === undefined) return 0;
+    const now = performance.now();
+    const gap = this.#isAsking ? ASKING_GAP : isRepeat ? AWAY_GAP : 0;
+    if (now - this.#asked > AWAY_AFTER) this.#failingSince = undefined; // nobody has asked, so nothing is known
+    else if (now - this.#failingSince >= AWAY_AFTER && now - this.#asked < gap) return undefined;
+    [this.#asked, this.#isAsking] = [now, true];
+    return ++this.#turn;
+  }
+
+  /** Reports whether a repeat after overload may go now, while the budget is spent. */
+  takeRation(): boolean {
+    if (this.#credit === 0 && performance.now() - this.#rationed < OVERLOAD_GAP) return false;
+    [this.#credit, this.#rationed] = [Math.max(this.#credit - 1, 0), performance.now()];
+    return true;
+  }
 }
 
 /** One cluster's. It counts the calls that are held up, by a failure or in a line, and those of them that are then served. */
@@ -53,8 +88,8 @@ export class Budget {
   /** For so many seconds on end. */
   #pilingUp = 0;
   #spentUntil = -Infinity;
-  /** Of the databases that have needed one. */
-  readonly #paces = new Map<string, Pace>();
+  /** Of the databases that have had a failure: of their reads, and of their other calls. */
+  readonly paces = new Map<string, [Pace, Pace]>();
 
   count(heldUp: number, served: number): void {
     const now = performance.now();
@@ -74,23 +109,5 @@ export class Budget {
   /** Takes how long overload holds a call. */
   isTooLong(held: number): boolean {
     return held > MAX_HOLD && this.isSpent;
-  }
-
-  noteServed(database: string): void {
-    const pace = this.#paces.get(database);
-    if (pace !== undefined) [pace.credit, pace.failingSince] = [Math.min(pace.credit + 1, MAX_CREDIT), undefined];
-  }
-
-  /** Reports whether a repeat may go now. */
-  allows(database: string, followsOverload: boolean): boolean {
-    const now = performance.now();
-    const pace = this.#paces.get(database) ?? { credit: 0, failingSince: now, repeated: -Infinity };
-    this.#paces.set(database, pace);
-    const isAway = now - (pace.failingSince ??= now) >= AWAY_AFTER;
-    const isRationed = followsOverload && this.isSpent;
-    if (isRationed && pace.credit > 0) pace.credit--;
-    else if (now - pace.repeated < (isRationed ? OVERLOAD_GAP : isAway ? AWAY_GAP : 0)) return false;
-    pace.repeated = now;
-    return true;
   }
 }

@@ -1,5 +1,5 @@
 // A call sends the same bytes, at any node, until their answer is definite.
-import { askedWait, ELSEWHERE_EVERY, LARGE_BODY, overBudget, overloadPause, pause } from "./budget.js";
+import { askedWait, ELSEWHERE_EVERY, LARGE_BODY, overBudget, overloadPause, Pace, pause } from "./budget.js";
 import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
 import { Cursor } from "./cursor.js";
 import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
@@ -37,7 +37,7 @@ export async function call(database: Database, request: Request, since = perform
 }
 
 const send = (database: Database, request: Request, token: string, since: number): Promise<Reply> =>
-  new Promise((resolve) => new Call(database, request, token, since, resolve).start());
+  new Promise((resolve) => new Call(database, request, token, since, resolve).proceed());
 
 async function sendInLine(database: Database, request: Request, token: string, since: number): Promise<Reply> {
   const { name, cluster: { lines, budget } } = database;
@@ -113,6 +113,8 @@ class Call {
   #overloads = 0;
   #overloadSince = 0;
   #pauses = 0;
+  /** That of its latest attempt, at its pace. */
+  #turn = 0;
   #strangers = 0;
   /** Some attempt may have reached a node; some attempt may have been applied. */
   #sent = false;
@@ -128,7 +130,33 @@ class Call {
     this.#body = request.readsFeed === undefined ? encode(request) : undefined;
   }
 
-  start(): void {
+  /** Makes an attempt once the budget allows. */
+  proceed(): void {
+    if (this.#maySend()) this.#start();
+    else this.#takePause();
+  }
+
+  get #pace(): Pace | undefined {
+    const { request, database } = this;
+    return database.cluster.budget.paces.get(database.name)?.[request.kind === kinds.read || (request.kind === kinds.begin && !takesLock(request)) ? 0 : 1];
+  }
+
+  #maySend(): boolean {
+    const pace = this.#pace;
+    if (pace === undefined || this.#finishes) return true;
+    if (this.#last?.wait && this.database.cluster.budget.isSpent) return !this.#givesUp(0) && pace.takeRation();
+    const turn = pace.takeTurn(this.#last !== undefined);
+    this.#turn = turn ?? this.#turn;
+    return turn !== undefined;
+  }
+
+  /** Looks so far ahead. A call that may have been applied goes on, to find out. */
+  #givesUp(ahead: number): boolean {
+    const mayGiveUp = this.#overloads > 0 && !this.#finishes && !(this.#doubt && this.request.kind.commits);
+    return mayGiveUp && this.database.cluster.budget.isTooLong(performance.now() - this.#overloadSince + ahead);
+  }
+
+  #start(): void {
     const { cluster, name } = this.database;
     const avoid = this.#last?.wait === 0 || this.#failures % ELSEWHERE_EVERY === 0 ? this.#last?.node : undefined;
     const node = cluster.pick(name, this.token, avoid);
@@ -175,7 +203,7 @@ class Call {
     cluster.noteAnswer(a.node, definite, name, answer.header("flotilla-leader"), answer.header("flotilla-cluster"));
     if (!definite) return this.#setBack(a, failure);
     cluster.refreshList(a.node, name, this.token);
-    cluster.budget.noteServed(name);
+    this.#pace?.noteServed();
     if (this.#pauses + this.#overloads > 0 && !this.#finishes) cluster.budget.count(0, 1);
     this.#running.delete(a);
     this.#stop();
@@ -203,6 +231,11 @@ class Call {
     this.#last = { node: a.node, failure, wait: a.wait };
     this.#failures++;
     if (failure.code === NO_ANSWER) a.node.setUp(false);
+    if (failure.retryable && !this.#finishes) {
+      const { name, cluster: { budget: { paces } } } = this.database;
+      if (!paces.has(name)) paces.set(name, [new Pace(), new Pace()]);
+      this.#pace!.noteFailed(this.#turn, a.wait > 0);
+    }
     if (failure.stranger && a.node.given) this.#strangers++;
     if (this.#isHopeless(failure)) {
       // A new transaction mends that, unlike a bad address.
@@ -212,17 +245,13 @@ class Call {
     }
   }
 
-  /** Repeats the call once the budget allows, unless it is to give up. */
   #takePause(): void {
-    const [{ name, cluster: { budget } }, { wait, failure }] = [this.database, this.#last!];
-    if (this.#pauses + this.#overloads === 0 && !this.#finishes) budget.count(1, 0);
+    const wait = this.#last?.wait ?? 0;
+    if (this.#pauses + this.#overloads === 0 && !this.#finishes) this.database.cluster.budget.count(1, 0);
     if (wait > 0 && this.#overloads++ === 0) this.#overloadSince = performance.now();
     const length = wait > 0 ? overloadPause(wait, this.#overloads) : pause(++this.#pauses);
-    const mayGiveUp = wait > 0 && !this.#finishes && !(this.#doubt && this.request.kind.commits); // or it goes on, to find out
-    const givesUp = (ahead: number): boolean => mayGiveUp && budget.isTooLong(performance.now() - this.#overloadSince + ahead);
-    if (givesUp(length)) return this.#fail(overBudget(failure.message));
-    const mayRepeat = (): boolean => this.#finishes || (!givesUp(0) && budget.allows(name, wait > 0));
-    this.#pause = setTimeout(() => (mayRepeat() ? this.start() : this.#takePause()), length);
+    if (wait > 0 && this.#givesUp(length)) this.#fail(overBudget(this.#last!.failure.message));
+    else this.#pause = setTimeout(() => this.proceed(), length);
   }
 
   #isHopeless(failure: Setback): boolean {
@@ -246,9 +275,9 @@ class Call {
         this.#unanswered(a, new Error("the node has gone silent, or has lost its cluster"));
       }
     }
-    if (this.#running.size > 0 && now - this.#lastStart >= this.#patience!) {
+    if (this.#running.size > 0 && now - this.#lastStart >= this.#patience! && this.#maySend()) {
       this.#patience! *= 2;
-      this.start();
+      this.#start();
     }
   }
 

@@ -3,7 +3,6 @@
 import math
 import random
 import threading
-from dataclasses import dataclass
 from time import monotonic
 
 from ._errors import Failure
@@ -17,8 +16,9 @@ _SECONDS_TO_SPEND, _SPENT_FOR = 4, 15.0
 _MAX_HOLD = 3.0
 # How many successes a database can save up. Without any, it gets a repeat every _OVERLOAD_GAP.
 _MAX_CREDIT, _OVERLOAD_GAP = 10, 1.0
-# A database counts as away after longer than any failover, and then gets a repeat every _AWAY_GAP.
-_AWAY_AFTER, _AWAY_GAP = 3.0, 0.1
+# A database counts as away after longer than any failover. Its repeats are then _AWAY_GAP apart, and any attempt
+# waits up to _ASKING_GAP for the last, which may hold a connection to a node that is well.
+_AWAY_AFTER, _AWAY_GAP, _ASKING_GAP = 3.0, 0.1, 1.0
 # After a refusal for overload, another node would only pass the call on. Yet one attempt in so many goes there,
 # since the node that refuses may have lost its cluster.
 ELSEWHERE_EVERY = 3
@@ -48,13 +48,47 @@ def over_budget(why: str) -> Failure:
     return Failure("NOT_APPLIED", f"gave up early, since calls come faster than the cluster serves them: {why}")
 
 
-@dataclass
-class _Pace:
-    """That of one database's repeats."""
+class Pace:
+    """That of one database's reads, or of its other calls, which a full disk or a lock can stop by themselves."""
 
-    credit: int = 0
-    failing_since: float | None = None  # None if the last attempt was served
-    repeated: float = -math.inf
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._credit = 0
+        self._rationed = -math.inf  # when a repeat after overload last went
+        self._failing_since: float | None = None  # None if its leader has answered the last attempt
+        self._asked = 0.0  # when one last began or failed since then
+        self._turn = 0  # counts those that began
+        self._is_asking = False  # the last of them is under way
+
+    def note_served(self) -> None:
+        with self._lock:
+            self._credit, self._failing_since = min(self._credit + 1, _MAX_CREDIT), None
+
+    def note_failed(self, turn: int, is_overload: bool) -> None:
+        with self._lock:
+            self._asked, self._is_asking = monotonic(), self._is_asking and turn != self._turn
+            self._failing_since = None if is_overload else self._failing_since or self._asked
+
+    def take_turn(self, is_repeat: bool) -> int | None:
+        """Returns None if an attempt must wait, since the database is away."""
+        with self._lock:
+            if self._failing_since is None:
+                return 0
+            now, gap = monotonic(), _ASKING_GAP if self._is_asking else _AWAY_GAP if is_repeat else 0
+            if now - self._asked > _AWAY_AFTER:  # nobody has asked, so nothing is known
+                self._failing_since = None
+            elif now - self._failing_since >= _AWAY_AFTER and now - self._asked < gap:
+                return None
+            self._asked, self._is_asking, self._turn = now, True, self._turn + 1
+            return self._turn
+
+    def take_ration(self) -> bool:
+        """Reports whether a repeat after overload may go now, while the budget is spent."""
+        with self._lock:
+            if self._credit == 0 and monotonic() - self._rationed < _OVERLOAD_GAP:
+                return False
+            self._credit, self._rationed = max(self._credit - 1, 0), monotonic()
+            return True
 
 
 class Budget:
@@ -66,7 +100,7 @@ class Budget:
         self._held_up = self._served = 0
         self._piling_up = 0  # for so many seconds on end
         self._spent_until = -math.inf
-        self._paces: dict[str, _Pace] = {}  # of the databases that have needed one
+        self.paces: dict[str, tuple[Pace, Pace]] = {}  # of the databases that have had a failure: of their other calls, and of their reads
 
     def count(self, held_up: int, served: int) -> None:
         with self._lock:
@@ -85,21 +119,3 @@ class Budget:
     def is_too_long(self, held: float) -> bool:
         """Takes how long overload holds a call."""
         return held > _MAX_HOLD and self.is_spent()
-
-    def note_served(self, database: str) -> None:
-        if pace := self._paces.get(database):
-            with self._lock:
-                pace.credit, pace.failing_since = min(pace.credit + 1, _MAX_CREDIT), None
-
-    def allows(self, database: str, follows_overload: bool) -> bool:
-        """Reports whether a repeat may go now."""
-        with self._lock:
-            now, pace = monotonic(), self._paces.setdefault(database, _Pace())
-            pace.failing_since = pace.failing_since or now
-            is_away, is_rationed = now - pace.failing_since >= _AWAY_AFTER, follows_overload and self.is_spent()
-            if is_rationed and pace.credit > 0:
-                pace.credit -= 1
-            elif now - pace.repeated < (_OVERLOAD_GAP if is_rationed else _AWAY_GAP if is_away else 0):
-                return False
-            pace.repeated = now
-            return True

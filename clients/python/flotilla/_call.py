@@ -2,13 +2,14 @@
 
 import http.client
 import json
+import os
 import queue
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from time import monotonic, monotonic_ns, sleep
 
-from ._budget import ELSEWHERE_EVERY, LARGE_BODY, asked_wait, over_budget, overload_pause, pause
+from ._budget import ELSEWHERE_EVERY, LARGE_BODY, Pace, asked_wait, over_budget, overload_pause, pause
 from ._cluster import MAX_SILENCE, Cluster, Node, in_background
 from ._errors import NO_ANSWER, Failure, Outcome, answered
 from ._http import Exchange, fits_header, headers_for
@@ -77,47 +78,61 @@ class _Call:
         self.failures = self.strangers = 0
         self.pauses = self.overloads = 0  # the latter are those after a refusal for overload
         self.overload_since = 0.0
+        self.turn = 0  # that of its latest attempt, at its pace
         self.sent = False  # some attempt may have reached a node
         self.doubt = request.in_doubt  # some attempt may have been applied
 
     def run(self) -> Reply:
-        node = self.cluster.pick(self.database.name, self.token, None)
-        if self.request.kind is READ and self.cluster.reached and node is not self.cluster.leaders.get(self.database.name):
-            self.patience = _BLIND_PATIENCE
+        if os.getpid() != self.cluster.process:  # a fork in C, as uWSGI's, runs no hook of Python's
+            self.cluster.forget_connections()
         try:
-            while True:
-                self.last_start = monotonic()
-                self.note(self.attempt(node, self.look_around))
-                while self.reply is None and not self.take_pause():
-                    pass
-                if self.reply is not None:
-                    return self.reply
-                node = self.cluster.pick(self.database.name, self.token, self.last_node)
+            while self.reply is None:
+                if self.may_send():
+                    node = self.cluster.pick(self.database.name, self.token, self.last_node)
+                    is_first = self.last_failure is None
+                    if is_first and self.request.kind is READ and self.cluster.reached and node is not self.cluster.leaders.get(self.database.name):
+                        self.patience = _BLIND_PATIENCE
+                    self.last_start = monotonic()
+                    self.note(self.attempt(node, self.look_around))
+                if self.reply is None:
+                    self.take_pause()
+            return self.reply
         finally:
             self.reply = self.reply or Reply()  # an interrupt ends the joiners too
 
-    def take_pause(self) -> bool:
-        """Reports whether the budget then allows a repeat. May end the call."""
-        budget, failure, kind = self.cluster.budget, self.last_failure, self.request.kind
-        assert failure
-        if self.pauses + self.overloads == 0 and not kind.finishes:
-            budget.count(1, 0)
-        if failure.wait:
+    def pace(self) -> Pace | None:
+        paces = self.cluster.budget.paces.get(self.database.name)
+        return paces and paces[self.request.only_reads()]
+
+    def may_send(self) -> bool:
+        if (pace := self.pace()) is None or self.request.kind.finishes:
+            return True
+        if self.last_failure and self.last_failure.wait and self.cluster.budget.is_spent():
+            return not self.gives_up(0) and pace.take_ration()
+        turn = pace.take_turn(self.last_failure is not None)
+        self.turn = self.turn if turn is None else turn
+        return turn is not None
+
+    def gives_up(self, ahead: float) -> bool:
+        """A call that may have been applied goes on, to find out."""
+        kind = self.request.kind
+        may_give_up = self.overloads > 0 and not kind.finishes and not (kind.commits and (self.doubt or self.joining))
+        return may_give_up and self.cluster.budget.is_too_long(monotonic() - self.overload_since + ahead)
+
+    def take_pause(self) -> None:
+        """May end the call."""
+        if self.pauses + self.overloads == 0 and not self.request.kind.finishes:
+            self.cluster.budget.count(1, 0)
+        if (failure := self.last_failure) and failure.wait:
             self.overloads, self.overload_since = self.overloads + 1, self.overload_since or monotonic()
             length = overload_pause(failure.wait, self.overloads)
+            if self.gives_up(length):
+                return self.fail(over_budget(failure.message), beside_another=False)
         else:
             self.pauses += 1
             length = pause(self.pauses)
-        # A call that may have been applied goes on, to find out.
-        may_give_up = failure.wait > 0 and not kind.finishes and not (kind.commits and (self.doubt or self.joining))
-        if may_give_up and budget.is_too_long(monotonic() - self.overload_since + length):
-            self.fail(over_budget(failure.message), beside_another=False)
-            return False
         sleep(max(0, min(length, self.deadline - monotonic())))
         self.look_around(may_join=False)
-        if self.reply is not None or may_give_up and budget.is_too_long(monotonic() - self.overload_since):
-            return False
-        return kind.finishes or budget.allows(self.database.name, failure.wait > 0)
 
     def attempt(self, node: Node, look_around: Callable[[], None] | None) -> _Attempt:
         began = monotonic()
@@ -180,7 +195,7 @@ class _Call:
             last = self.last_failure or Failure(NO_ANSWER, "no answer")
             message = f"gave up after {self.database.timeout:g} s; the last attempt got: {last.message}"
             self.fail(replace(last, message=message, retryable=True), beside_another=may_join)
-        elif may_join and monotonic() - self.last_start >= self.patience:
+        elif may_join and monotonic() - self.last_start >= self.patience and self.may_send():
             self.last_start, self.patience = monotonic(), 2 * self.patience
             node = self.cluster.pick(self.database.name, self.token, self.last_node)
             self.joining += in_background(threading.Thread(target=lambda: self.joiners.put(self.attempt(node, None))))
@@ -190,7 +205,8 @@ class _Call:
             return
         if isinstance(failure := attempt.result, Reply):
             self.reply = failure
-            self.cluster.budget.note_served(self.database.name)
+            if pace := self.pace():
+                pace.note_served()
             if self.pauses + self.overloads > 0 and not self.request.kind.finishes:
                 self.cluster.budget.count(0, 1)
             return
@@ -201,6 +217,9 @@ class _Call:
         self.strangers += failure.stranger and attempt.node.given
         if failure.code == NO_ANSWER:
             self.cluster.note_failure(attempt.node)
+        if failure.retryable and not self.request.kind.finishes:
+            paces = self.cluster.budget.paces.setdefault(self.database.name, (Pace(), Pace()))
+            paces[self.request.only_reads()].note_failed(self.turn, failure.wait > 0)
         if self.is_hopeless(failure):  # a new transaction mends that, unlike a bad address
             self.fail(replace(failure, retryable=failure.retryable and self.request.kind.once), beside_another)
 

@@ -74,7 +74,7 @@ class Cluster:
         self.leaders: dict[str, Node] = {}  # each database's, as its last answer named it
         self.reached = False  # a node has answered at some time; until then, failure means a bad address
         self.budget = Budget()
-        self._process = os.getpid()  # whose sockets, lock and probes these are
+        self.process = os.getpid()  # whose sockets, lock and probes these are
         self._lock = threading.Lock()
         self._all = list(self.given)
         self._turn = 0
@@ -84,8 +84,6 @@ class Cluster:
 
     def pick(self, database: str, token: str, avoid: Node | None) -> Node:
         """Returns the leader, or else the next node that is up, or else the next that was given. It passes over avoid if it can."""
-        if os.getpid() != self._process:  # a fork in C, as uWSGI's, runs no hook of Python's
-            self.forget_connections()
         with self._lock:
             leader, home = self.leaders.get(database), self._home_of(database, token)
             if leader and leader is not avoid and self._serves(leader, home):
@@ -136,7 +134,7 @@ class Cluster:
         for node in {*self._all, *self.leaders.values()}:
             node.pool.clear()
             node.probing = False
-        self._process = os.getpid()  # last, since other threads then go on
+        self.process = os.getpid()  # last, since other threads then go on
 
     def _ask_for_list(self, node: Node, database: str, token: str) -> None:
         status, cluster_id, body = _get(node, f"/db/{database}/nodes", token, _LIST_RETRY)

@@ -82,6 +82,10 @@ class Request:
     in_doubt: bool = False  # an earlier request with its key may have been applied
     reads_feed: str = ""  # the query of one that has no steps, and whose one result is a page of the change feed
 
+    def only_reads(self) -> bool:
+        locks = (s.statement.may_write or s.statement.verb is Verb.BEGIN and "IMMEDIATE" in s.statement.sql.upper() for s in self.steps)
+        return self.kind is READ or self.kind is BEGIN and not any(locks)
+
     def path(self) -> str:
         return f"changes?{self.reads_feed}" if self.reads_feed else "v3/cursor" if self.as_cursor else "v3/pipeline"
 
