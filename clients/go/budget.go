@@ -95,6 +95,8 @@ func (b *budget) isSpent() bool {
 
 // A pace is that of one database's reads, or of its other calls, which a full disk or a lock can stop by themselves.
 type pace struct {
+	line line
+
 	mu           sync.Mutex
 	credit       int
 	rationed     time.Time // when a repeat after overload last went

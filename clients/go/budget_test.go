@@ -62,6 +62,15 @@ func insertInto(db *sql.DB) func() error {
 	return func() error { return ways["statement"](db, "r") }
 }
 
+// beside returns another database of the same client.
+func beside(t *testing.T, db *sql.DB, name string) (other *sql.DB) {
+	pooled, err := db.Conn(t.Context())
+	check(t, err)
+	defer pooled.Close()
+	check(t, pooled.Raw(func(raw any) error { other = raw.(*conn).client.DB(name); return nil }))
+	return other
+}
+
 func (l *link) attempts() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -156,11 +165,7 @@ func TestTheTroubleOfOneDatabaseSlowsNoFailoverOfAnother(t *testing.T) {
 				}
 				return respond(200, deliver())
 			}), Config{})
-			pooled, err := troubled.Conn(t.Context())
-			check(t, err)
-			var other *sql.DB
-			check(t, pooled.Raw(func(raw any) error { other = raw.(*conn).client.DB("other"); return nil }))
-			pooled.Close()
+			other := beside(t, troubled, "other")
 			var flood sync.WaitGroup
 			flood.Go(func() { offer(20, 15*time.Second, insertInto(troubled)).Wait() })
 			all := offer(100, 15*time.Second, func() error {

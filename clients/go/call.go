@@ -59,6 +59,7 @@ type call struct {
 	metScout, isScout bool
 	firstFailure      time.Time
 	hold              hold
+	place             place
 
 	last      *attempt // that failed
 	failures  int
@@ -96,7 +97,7 @@ func (d *database) call(ctx context.Context, r request) (*reply, *Error) {
 	if reply != nil {
 		return reply, nil
 	}
-	if failure == nil {
+	if failure == errTimeIsUp {
 		failure = c.outOfTime(ctx)
 	}
 	if failure.Key, failure.Outcome = r.key, ErrNotApplied; c.doubt && r.commits {
@@ -105,17 +106,17 @@ func (d *database) call(ctx context.Context, r request) (*reply, *Error) {
 	return nil, failure
 }
 
-// run returns neither if the time is up.
+// run may return [errTimeIsUp].
 func (c *call) run(ctx context.Context) (served *reply, err *Error) {
 	var timeout <-chan time.Time
 	if _, bounded := ctx.Deadline(); !bounded {
 		timeout = time.After(c.client.config.Timeout)
 	}
-	if c.takesLock() {
-		if hasPlace, err := c.awaitPlace(ctx, timeout); !hasPlace {
+	defer func() { c.place.leave(served != nil) }()
+	if c.takesLock() { // before it can become the scout, for which those with the places would wait
+		if err := c.awaitPlace(ctx, timeout); err != nil {
 			return nil, err
 		}
-		defer func(placed time.Time) { c.lockers.leave(placed, served != nil) }(time.Now())
 	}
 	// An attempt starts when next is due, or the scout is back, if the budget allows.
 	var next <-chan time.Time
@@ -128,12 +129,15 @@ func (c *call) run(ctx context.Context) (served *reply, err *Error) {
 		} else if !goesOn {
 			return errOverBudget(c.last.err.Message)
 		}
+		c.yield()
 		next = time.After(wait)
 		return nil
 	}
 	start := func() *Error {
 		if next, scout = nil, c.awaitScout(); scout != nil {
-			c.dropUnsent()
+			if c.dropUnsent(); len(c.running) == 0 {
+				c.yield()
+			}
 			next = time.After(scoutPatience)
 			return nil
 		} else if maySend := c.maySend(); !maySend && len(c.running) == 0 {
@@ -141,6 +145,8 @@ func (c *call) run(ctx context.Context) (served *reply, err *Error) {
 		} else if !maySend {
 			next = time.After(askingGap)
 			return nil
+		} else if err := c.awaitPlace(ctx, timeout); err != nil {
+			return err
 		}
 		c.dropUnsent()
 		n := c.client.nodes.pick(c.database, c.token, c.failedNode())
@@ -160,7 +166,7 @@ func (c *call) run(ctx context.Context) (served *reply, err *Error) {
 			if reply := c.note(a); reply != nil {
 				return reply, nil
 			} else if ctx.Err() != nil {
-				return nil, nil
+				return nil, errTimeIsUp
 			} else if a.interrupted {
 				continue
 			} else if c.isHopeless(a) {
@@ -178,9 +184,9 @@ func (c *call) run(ctx context.Context) (served *reply, err *Error) {
 				err = start()
 			}
 		case <-timeout:
-			return nil, nil
+			return nil, errTimeIsUp
 		case <-ctx.Done():
-			return nil, nil
+			return nil, errTimeIsUp
 		}
 	}
 	return nil, err

@@ -65,6 +65,7 @@ type Client struct {
 	config Config
 	pools  *pools
 	nodes  *nodes
+	places chan struct{} // see line.go
 	budget budget
 
 	mu   sync.Mutex
@@ -99,7 +100,7 @@ func NewClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{config: config, pools: pools, nodes: nodes, open: map[string]*sql.DB{}}, nil
+	return &Client{config: config, pools: pools, places: make(chan struct{}, commonPlaces), nodes: nodes, open: map[string]*sql.DB{}}, nil
 }
 
 // DB returns the handle of a database, the same one until that is closed. It makes no request.

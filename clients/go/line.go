@@ -9,65 +9,107 @@ import (
 	"time"
 )
 
-// A BEGIN that waits for the write lock at a node holds a connection there. Thousands of them, as after a burst or an
-// outage, would leave none to the transactions that they wait for. So a client sends only a few to a database at once,
-// which keep it busy, and the rest wait here in order.
-const maxBegins = 4
+// A call that waits at a node holds a connection there. Tens of thousands of them, as in a burst or after an outage, would
+// leave both sides time for little but connections, and none to the transactions that others wait for. So the surplus
+// waits here, in order. A database has three lines: for BEGINs that take the write lock, for reads, and for the rest.
+const (
+	// maxBegins keep a database busy. The other lines have as many places of their own, whatever other databases do.
+	maxBegins = 4
+	// commonPlaces are those that all the other lines of a client share.
+	commonPlaces = 1024
+)
 
-// A line is those of one database. The zero value is ready for use.
+// The zero line is ready for use.
 type line struct {
-	once   sync.Once
-	places chan struct{}
-
-	waiting atomic.Int64
+	once            sync.Once
+	own             chan struct{}
+	placed, waiting atomic.Int64
 
 	mu                 sync.Mutex
 	moved, movingSince time.Time     // when a call was last served, and the first since a standstill
 	each               time.Duration // for how long the last few have had their places
 }
 
-// awaitPlace returns neither if the time is up. A call that has got a place must leave it.
-func (c *call) awaitPlace(ctx context.Context, timeout <-chan time.Time) (hasPlace bool, _ *Error) {
-	const why = "too many transactions wait for the write lock"
-	l, entered := &c.lockers, time.Now()
-	l.once.Do(func() { l.places = make(chan struct{}, maxBegins) })
-	select {
-	case l.places <- struct{}{}:
-		return true, nil
-	default:
-	}
-	c.noteHeldUp()
-	ahead := l.waiting.Add(1)
-	defer l.waiting.Add(-1)
-	if each, _ := l.movement(); c.givesUpAfter(2 * each * time.Duration(ahead) / maxBegins) { // so that few give up later
-		return false, errOverBudget(why)
-	}
-	select {
-	case l.places <- struct{}{}:
-	case <-timeout:
-		return false, nil
-	case <-ctx.Done():
-		return false, nil
-	}
-	if _, moving := l.movement(); c.givesUpAfter(min(time.Since(entered), moving)) {
-		<-l.places
-		return false, errOverBudget(why)
-	}
-	return true, nil
+// A place lets a call be sent. The zero value is none.
+type place struct {
+	line  *line
+	of    chan struct{}
+	since time.Time
 }
 
-// leave takes when the call got its place.
-func (l *line) leave(placed time.Time, served bool) {
+// awaitPlace gives the call one, if it needs one. It returns [errTimeIsUp], or that the budget allows no such wait.
+func (c *call) awaitPlace(ctx context.Context, timeout <-chan time.Time) *Error {
+	if c.place.line != nil || c.finishes() || c.readsFeed != "" {
+		return nil
+	}
+	l, common, why := &c.pace().line, c.client.places, "too many calls wait to be sent"
+	if c.takesLock() {
+		l, common, why = &c.lockers, nil, "too many transactions wait for the write lock"
+	}
+	l.once.Do(func() { l.own = make(chan struct{}, maxBegins) })
+	take := func(of chan struct{}) *Error {
+		l.placed.Add(1)
+		c.place = place{l, of, time.Now()}
+		return nil
+	}
+	for _, of := range [...]chan struct{}{l.own, common} {
+		select {
+		case of <- struct{}{}:
+			return take(of)
+		default:
+		}
+	}
+	c.noteHeldUp()
+	entered, ahead := time.Now(), l.waiting.Add(1)
+	defer l.waiting.Add(-1)
+	each, _ := l.movement()
+	if expected := each * time.Duration(ahead) / time.Duration(max(l.placed.Load(), maxBegins)); c.givesUpAfter(2 * expected) { // so that few give up later
+		return errOverBudget(why)
+	}
+	select {
+	case l.own <- struct{}{}:
+		take(l.own)
+	case common <- struct{}{}:
+		take(common)
+	case <-timeout:
+		return errTimeIsUp
+	case <-ctx.Done():
+		return errTimeIsUp
+	}
+	if _, moving := l.movement(); c.givesUpAfter(min(time.Since(entered), moving)) {
+		return errOverBudget(why)
+	}
+	return nil
+}
+
+// errTimeIsUp never leaves a call.
+var errTimeIsUp = new(Error)
+
+// leave does nothing for no place.
+func (p *place) leave(served bool) {
+	l := p.line
+	if l == nil {
+		return
+	}
 	if served {
 		l.mu.Lock()
 		now := time.Now()
 		if now.Sub(l.moved) > awayAfter {
 			l.movingSince, l.each = now, 0
 		}
-		l.moved, l.each = now, (3*l.each+min(now.Sub(placed), now.Sub(l.movingSince)))/4
+		l.moved, l.each = now, (3*l.each+min(now.Sub(p.since), now.Sub(l.movingSince)))/4
 		l.mu.Unlock()
 	}
-	<-l.places
+	l.placed.Add(-1)
+	<-p.of
+	*p = place{}
+}
+
+// yield is for a call that pauses. A BEGIN keeps its place in the order.
+func (c *call) yield() {
+	if c.place.line != &c.lockers {
+		c.place.leave(false)
+	}
 }
 
 // movement returns how long a call keeps its place, and for how long the line has moved. Both are zero for one that

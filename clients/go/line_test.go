@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -45,4 +46,35 @@ func TestOnlyAFewBeginsWaitAtANode(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlySoManyCallsWaitAtTheNodesAndEachDatabaseHasItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, each = 5000, time.Second
+		l, db := connect(t, script(func(_ *link, r *http.Request, _ []byte, deliver func() []byte) (*http.Response, error) {
+			if strings.Contains(r.URL.Path, "/acme/") && r.Header.Get("Idempotency-Key") != "" {
+				time.Sleep(each)
+			}
+			return respond(200, deliver())
+		}), Config{})
+		began := time.Now()
+		var all sync.WaitGroup
+		for range calls {
+			all.Go(func() {
+				if err := insertInto(db)(); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if synctest.Wait(); l.attempts() != commonPlaces+maxBegins {
+			t.Errorf("%d were sent at once", l.attempts())
+		}
+		check(t, db.Ping())
+		if check(t, insertInto(beside(t, db, "other"))()); time.Since(began) > 0 {
+			t.Errorf("a read and another database's write took %v", time.Since(began))
+		}
+		if all.Wait(); time.Since(began) != 5*each {
+			t.Errorf("all took %v", time.Since(began))
+		}
+	})
 }
