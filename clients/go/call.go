@@ -167,9 +167,7 @@ func (c *call) run(ctx context.Context) (served *reply, err *Error) {
 				return reply, nil
 			} else if ctx.Err() != nil {
 				return nil, errTimeIsUp
-			} else if a.interrupted {
-				continue
-			} else if c.isHopeless(a) {
+			} else if !a.interrupted && c.isHopeless(a) {
 				a.err.Retryable = a.err.Retryable && c.once // which a new transaction mends, unlike a bad address
 				return nil, a.err
 			} else if len(c.running) == 0 && scout == nil {

@@ -771,3 +771,17 @@ func TestATokenGoesOnlyWhereItShould(t *testing.T) {
 		})
 	}
 }
+
+func TestACallGoesOnIfTheAttemptThatItDroppedEndsLast(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		dialling := func(_ *link, r *http.Request, _ []byte, _ func() []byte) (*http.Response, error) {
+			httptrace.ContextClientTrace(r.Context()).GetConn("")
+			<-r.Context().Done()
+			time.Sleep(time.Millisecond)
+			return nil, r.Context().Err()
+		}
+		_, db := connect(t, script(dialling, refusedWith(hrana.CodeNotApplied), delivered), Config{Nodes: []string{"http://a"}})
+		check(t, db.Ping())
+	})
+}
