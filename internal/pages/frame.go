@@ -30,6 +30,14 @@ func (f *frame) bytes() *[blockSize]byte {
 
 func (f *frame) span() prefetch.Span { return prefetch.Of(f) }
 
+// read brings all of the frame into the processor's cache.
+func (f *frame) read() {
+	if f != nil {
+		prefetch.Value(&f.refs)
+		prefetch.Read(f.data[:])
+	}
+}
+
 // pin is called by the frame's owner, and gives a snapshot a reference.
 func (f *frame) pin() *frame {
 	if f != nil && f != unread {

@@ -155,7 +155,7 @@ func (o *overlay) uncache(b *block) {
 // refresh notes that a block is in use, and makes it the last to be dropped.
 func (o *overlay) refresh(b *block) {
 	if !b.lent && o.visit != b.usedIn && (o.loans.of != nil || o.visit-b.usedIn > 1) {
-		b.now.span().Fetch()
+		b.now.read()
 	}
 	if b.older != nil && b.usedIn != o.visit {
 		o.promote(b)

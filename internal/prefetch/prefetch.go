@@ -34,6 +34,18 @@ func Slice[T any](s []T) {
 	}
 }
 
+// Read loads a byte from each cache line of b, and so returns only once all have come. A processor may drop the prefetches
+// that it has no room for, and an EPYC drops a third of those for one page: see journal/decisions/dropped-prefetches.md.
+// Unlike the rest of the package it does read, so nobody may be writing to b. The result only keeps the loads in the program.
+//
+//go:noinline
+func Read(b []byte) (unused byte) {
+	for at := 0; at < len(b); at += 64 {
+		unused |= b[at]
+	}
+	return unused
+}
+
 // Spans asks for each span.
 func Spans(spans []Span) {
 	for _, s := range spans {

@@ -88,18 +88,14 @@ static int borrow(fl_lent *l, uint32_t no) {
 	return i;
 }
 
-static void prefetch_image(fl_lent *l, int i) {
-	for (int at = 0; at <= FL_PAGE; at += 64) __builtin_prefetch((char *)l->image[i] + at);
-	l->expected &= ~BIT(i);
-}
-
-// At its first use of each page, a visit asks for another. One at a time, they arrive while SQLite works.
+// A visit reads each page through at its first use, unless the last one used that too and did not change it.
+// A prefetch would not do: see prefetch.Read.
 static void note_use(fl_lent *l, int i) {
 	l->spared |= BIT(i);
 	if (l->used & BIT(i)) return;
 	l->used |= BIT(i);
-	if ((l->expected | ~l->used_before) & BIT(i)) prefetch_image(l, i);
-	if (l->expected) prefetch_image(l, __builtin_ctzll(l->expected));
+	if (l->used_before & ~l->changed_before & BIT(i)) return;
+	for (int at = 0; at < FL_PAGE; at += 64) (void)*(volatile char *)(l->image[i] + at);
 }
 
 static sqlite3_pcache_page *cache_fetch(sqlite3_pcache *cache, unsigned no, int create) {

@@ -99,10 +99,10 @@ func (c *Conn) stopBorrowing() (resume func() error) {
 
 func regularSlots(l *C.fl_lent) C.fl_slots { return l.used & l.used_before & l.borrowed }
 
-// beginVisit expects the pages that the last two visits had in common. Of those that were only read, little is needed.
+// beginVisit asks for the beginnings of the pages that the last two visits had in common.
 func beginVisit(l *C.fl_lent) {
 	regular := regularSlots(l)
-	l.expected, l.changed = regular&l.changed, 0
+	l.changed, l.changed_before = 0, l.changed
 	l.used, l.used_before = 0, l.used
 	eachSlot(regular, func(slot int) {
 		prefetch.Value(&l.slots[slot])

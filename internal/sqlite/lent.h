@@ -32,10 +32,9 @@ typedef struct fl_lent {
 	fl_slots written;    // by a commit, and not yet shown to the Lender
 
 	// These only save time. A visit lasts from one Conn.Prefetch to the next.
-	fl_slots used, used_before; // by this visit, and by the last
-	fl_slots changed;           // by this visit
-	fl_slots expected;          // and not prefetched yet
-	fl_slots spared;            // by the hand, once
+	fl_slots used, used_before;       // by this visit, and by the last
+	fl_slots changed, changed_before; // likewise
+	fl_slots spared;                  // by the hand, once
 	unsigned hand;
 	uint32_t highest;   // no slot has had a later page since the last truncation
 	uint8_t hints[256]; // by the low byte of a page's number, the slot where such a one was found last
