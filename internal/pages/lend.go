@@ -29,9 +29,10 @@ type loan struct {
 func (h *Head) Lend(slot int, no int64) *[blockSize]byte {
 	defer h.unlock()
 	open := h.lock()
-	if h.blocks.len > 0 {
-		prefetch.Value(h.blocks.bucket(no)) // which arrives together with the block of the loan that ends
+	if h.loans.of != nil {
+		prefetch.Value(h.loans.of[slot].block)
 	}
+	h.blocks.expect(no)
 	if h.endLoan(slot); !open || (no+1)*blockSize > h.size {
 		return nil
 	}
@@ -45,6 +46,7 @@ func (h *Head) Lend(slot int, no int64) *[blockSize]byte {
 		h.release(pinned)
 	}
 	h.share(slot, b)
+	h.blocks.noteImage(b)
 	return &b.now.data
 }
 

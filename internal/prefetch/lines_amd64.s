@@ -13,3 +13,17 @@ next:
 	CMPQ       AX, BX
 	JB         next
 	RET
+
+// func stream(addr, size uintptr)
+TEXT ·stream(SB), NOSPLIT, $0-16
+	MOVQ addr+0(FP), AX
+	MOVQ size+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+next:
+	PREFETCHT1 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JB         next
+	RET

@@ -13,3 +13,7 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
+
+// func stream(addr, size uintptr)
+TEXT ·stream(SB), NOSPLIT, $0-16
+	JMP ·lines(SB)

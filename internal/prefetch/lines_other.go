@@ -2,4 +2,5 @@
 
 package prefetch
 
-func lines(addr, size uintptr) {}
+func lines(addr, size uintptr)  {}
+func stream(addr, size uintptr) {}

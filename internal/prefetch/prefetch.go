@@ -19,6 +19,9 @@ func Of[T any](p *T) Span { return Span{uintptr(unsafe.Pointer(p)), unsafe.Sizeo
 // Fetch asks for the span.
 func (s Span) Fetch() { lines(s.Addr, s.Size) }
 
+// Stream asks for a long span, without a wait. Some of it may not come, so [Read] should follow.
+func (s Span) Stream() { stream(s.Addr, s.Size) }
+
 // Value asks for *p.
 func Value[T any](p *T) {
 	if p != nil {
