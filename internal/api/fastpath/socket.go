@@ -20,6 +20,8 @@ var errOpaque = errors.New("the client sends TLS messages that are too large")
 type socket struct {
 	poll.Conn
 	opaque int // read since the stream last yielded a byte
+	// drained says that the stream has yielded all that it had. To ask TLS again would cost an allocation, and its cold state.
+	drained bool
 }
 
 func newSocket(conn net.Conn) *socket { return &socket{Conn: poll.Conn{Conn: conn}} }
@@ -40,8 +42,11 @@ func (s *socket) Read(p []byte) (int, error) {
 
 // readThrough reads from the socket's stream: itself, or TLS over it.
 func (s *socket) readThrough(stream io.Reader, p []byte) (int, error) {
+	if s.drained && s.WouldBlock() {
+		return 0, poll.ErrWouldBlock
+	}
 	n, err := stream.Read(p)
-	if n > 0 {
+	if s.drained = err == poll.ErrWouldBlock; n > 0 {
 		s.opaque = 0
 	}
 	return n, err

@@ -94,6 +94,9 @@ func (c *Conn) Note(e Event) {
 	c.hungUp, c.readable = c.hungUp || e.ended, c.readable || e.readable || e.ended
 }
 
+// WouldBlock reports whether Read is certain to fail with [ErrWouldBlock].
+func (c *Conn) WouldBlock() bool { return c.detached && !c.readable }
+
 // HungUp reports whether the peer is known to have closed its half.
 func (c *Conn) HungUp() bool { return c.hungUp }
 
