@@ -166,10 +166,12 @@ func (r *Router) advance(c *call, now time.Duration) {
 		}
 		c.target, c.relay, c.sent = node, "", now
 		if r.issueTicket(c, now); node == r.name {
+			c.target = r.name
 			r.attemptHere(c, now)
 			return
 		}
 		p := r.contact(node)
+		c.target = p.name // so all places come to share one copy of it, which stays in the processor's cache
 		switch r.reach(c, p, now) {
 		case near:
 			if r.forward(c, p, now) {
