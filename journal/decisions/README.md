@@ -148,6 +148,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [little-memory.md](little-memory.md): data that does not fit the page cache.
 - [vacuum.md](vacuum.md): the copies that a VACUUM held, and which could go.
 - [cold-memory.md](cold-memory.md): prefetching, and one copy of each page.
+- [dropped-prefetches.md](dropped-prefetches.md): a processor drops prefetches, so cold pages are read through.
 - [timer-slack.md](timer-slack.md): the Go runtime's monitor thread on one CPU.
 - [benchmark.md](benchmark.md): a generator that does not flatter, and an audit that scales.
 - [benchmark-shapes.md](benchmark-shapes.md): checking transactions and reports under load.

@@ -38,6 +38,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [posting-cost.md](posting-cost.md): what one write costs its leader.
 - [benchmark-method.md](benchmark-method.md): what each shape sends, and what each figure counts.
 - [executor-cost.md](executor-cost.md): what a call costs around SQLite.
+- [counting-a-write.md](counting-a-write.md): the crossings, statements and pages of a write, and why no design removes a fifth.
 - [leaders-turn.md](leaders-turn.md): what made the turn cheaper, and what did not.
 - [interactive-rate.md](interactive-rate.md): what bounds interactive transactions.
 - [cost-of-a-write.md](cost-of-a-write.md): where a write's CPU goes, and timing a microsecond on a busy machine.
