@@ -12,6 +12,14 @@ type readyLines[D any, C Call] struct {
 
 func (q *readyLines[D, C]) len() int { return q.small.Len() + q.bulk.Len() }
 
+// lag is how long the first of the ordinary line has waited.
+func (q *readyLines[D, C]) lag(now time.Duration) time.Duration {
+	if q.small.Len() == 0 {
+		return 0
+	}
+	return now - q.small.Peek().readyAt
+}
+
 // lineOf takes nil for a database that has no slot.
 func (q *readyLines[D, C]) lineOf(slot *Slot[D, C]) *Queue[*Slot[D, C]] {
 	if slot != nil && slot.Bulk {

@@ -32,7 +32,7 @@ func (s *Scheduler[D, C]) RunRound() {
 
 	switch {
 	case !busy:
-	case s.options.Workers > 1:
+	case !s.lone():
 		s.reminder.Reset(roundWait) // so that a round looks again
 	default:
 		s.roundTimer.Reset(roundWait)
@@ -49,27 +49,32 @@ func (s *Scheduler[D, C]) RunRound() {
 // goroutine takes the turns, with the buffers of a worker that sleeps. A turn cannot leave its goroutine.
 // So if one waits for the disk or goes on for long, it is the rounds that leave, for a new one.
 
-// inlineTime is how long a round begins turns. No socket is read meanwhile. A transaction holds its lock
-// through some fifty such waits at various nodes, so beside one it is briefInlineTime, unless turns are running late.
-const inlineTime, briefInlineTime = 2 * time.Millisecond, 200 * time.Microsecond
+const (
+	// inlineTime is how long a round begins turns. No socket is read meanwhile. A transaction holds its lock
+	// through some fifty such waits at various nodes, so beside one it is briefInlineTime, unless turns are running late.
+	inlineTime, briefInlineTime = time.Millisecond, 200 * time.Microsecond
+	// On a full CPU that sets the length of the rounds. A write waits for six of those and for one turn, so they grow only
+	// with the wait for a turn: by one part in lagShare of it, up to longestInlineTime. See journal/decisions/cell-pace.md.
+	lagShare, longestInlineTime = 4, 6 * time.Millisecond
+)
 
 func (s *Scheduler[D, C]) inlineTimeAt(now time.Duration) time.Duration {
 	if now-s.lateness.caughtUp < promptLag && s.options.Host.Interactive() {
 		return briefInlineTime
 	}
-	return inlineTime
+	return min(max(inlineTime, s.ready.lag(now)/lagShare), longestInlineTime)
 }
 
 type inline[D any] struct {
-	worker       *worker[D] // the only active one, while the rounds wait for their goroutine to do its work
-	began, until time.Duration
-	watched      bool // watchInline is due
+	worker       *worker[D]    // the only active one, while the rounds wait for their goroutine to do its work
+	began, until time.Duration // when its present turn began, and after which it begins no other
+	watched      bool          // watchInline is due
 }
 
 // borrowWorker returns an active worker whose goroutine stays asleep, if the round should take the turns.
 func (s *Scheduler[D, C]) borrowWorker(now time.Duration) *worker[D] {
 	ws := &s.workers
-	if s.options.Workers > 1 || s.closed || ws.busy() || s.ready.len() == 0 {
+	if !s.lone() || s.closed || ws.busy() || s.ready.len() == 0 {
 		return nil
 	}
 	w := ws.activateStandby()

@@ -115,6 +115,56 @@ func TestACallThatDoesNotWaitGoesAheadOfMostOfABurst(t *testing.T) {
 	}
 }
 
+func TestRoundsRunTurnsForLongerAsThoseWait(t *testing.T) {
+	t.Parallel()
+	n := newNode(idleHost{})
+	n.Schedule(&n.slots[0], 0)
+	for lag, want := range map[time.Duration]time.Duration{
+		inlineTime: inlineTime, 2 * lagShare * inlineTime: 2 * inlineTime, time.Second: longestInlineTime,
+	} {
+		if got := n.inlineTimeAt(lag); got != want {
+			t.Errorf("after a wait of %v, for %v", lag, got)
+		}
+	}
+}
+
+// A runner's turns take half of inlineTime.
+type runner struct {
+	*node
+	worker *Worker
+	turns  *int
+}
+
+func (r runner) Retire() {}
+
+func (r runner) TakeTurn(database int) {
+	var queue Queue[call]
+	turn := r.BeginTurn(r.worker, &r.slots[database], &queue)
+	r.now += inlineTime / 2
+	*r.turns++
+	r.EndTurn(turn, &r.slots[database], &queue, false)
+}
+
+func TestALoneWorkerOnItsOwnGoroutineGivesTheTurnsBackToTheRounds(t *testing.T) {
+	t.Parallel()
+	n, turns := newNode(idleHost{}), 0
+	n.options.NewRunner = func(w *Worker) Runner[int] { return runner{n, w, &turns} }
+	n.options.Go = func(work func()) { go work() }
+	n.options.Lock.Lock()
+	for i := range n.slots {
+		n.Schedule(&n.slots[i], 0)
+	}
+	n.WakeWorkers()
+	n.options.Lock.Unlock()
+	<-n.workers.idle
+	n.options.Lock.Lock()
+	defer n.options.Lock.Unlock()
+	if turns != 1 {
+		t.Errorf("it has taken %d turns", turns)
+	}
+	n.Close()
+}
+
 func TestBulkWorkIsNotStarved(t *testing.T) {
 	t.Parallel()
 	var q readyLines[int, call]

@@ -71,6 +71,9 @@ type workers[D any] struct {
 
 func (ws *workers[D]) busy() bool { return len(ws.active) > 0 }
 
+// lone reports whether one worker shares its CPU with the rounds.
+func (s *Scheduler[D, C]) lone() bool { return s.options.Workers <= 1 }
+
 // activateStandby returns the warmest worker that sleeps, without waking it, or nil.
 func (ws *workers[D]) activateStandby() *worker[D] {
 	last := len(ws.standby) - 1
@@ -157,10 +160,14 @@ func (s *Scheduler[D, C]) workUntilIdle(w *worker[D]) bool {
 		if !s.mayBegin(slot) {
 			continue
 		}
-		w.turn = newTurn
+		if w.turn = newTurn; ws.inline.worker == w {
+			ws.inline.began = now
+		}
 		w.runner.TakeTurn(slot.Database)
 		w.turn, now = noTurn, s.options.Now()
-		if ws.inline.worker == w && now > ws.inline.until {
+		// A lone worker that has lost the rounds' goroutine, or never had it, gives the turns back too. On a busy
+		// node it would otherwise never run out of them, and each round would wait roundWait for it.
+		if s.lone() && !s.closed && now > ws.inline.until {
 			s.options.Host.Kick()
 			break
 		}
