@@ -55,6 +55,13 @@ func (s *slack) beginRound(p *pace.Pace, patience float64) {
 	s.change(func() { s.inRound, s.allowance.Least, s.allowance.Most = true, least, most })
 }
 
+// noteTurns takes whether a round has left calls waiting for their turn.
+func (s *slack) noteTurns(waiting bool) {
+	if waiting != s.allowance.GivesWay { // which only the loop changes
+		s.change(func() { s.allowance.GivesWay = waiting })
+	}
+}
+
 // endRound is for when the loop rests.
 func (s *slack) endRound() {
 	if s.paced.Load() {

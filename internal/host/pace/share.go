@@ -15,10 +15,15 @@ func (p *Pace) Share(least float64) float64 { return math.Pow(least, p.Shortage(
 // Such work saves up a Quantum at most, or mostSaved while it waits for a long round to end.
 const Quantum, mostSaved = time.Millisecond, 8 * time.Millisecond
 
+// It comes in lumps of a few tenths of a second. So while calls wait, it puts up to mostDeferred of its share off until they do not.
+const mostDeferred = 60 * time.Millisecond
+
 // An Allowance holds some work between two shares of the CPU. That runs between rounds up to the Most, and beside them as
 // far as it would otherwise not have the Least.
 type Allowance struct {
 	Least, Most float64
+	// GivesWay says that calls are waiting for the CPU.
+	GivesWay bool
 
 	// The work has had so much less than each. Only saved can be negative.
 	owed, saved time.Duration
@@ -31,7 +36,9 @@ type Allowance struct {
 func (a *Allowance) Earn(now time.Duration, waited bool) {
 	elapsed, most := float64(now-a.earnedAt), max(a.owed, Quantum)
 	if waited {
-		most = mostSaved
+		most = mostSaved + mostDeferred
+	} else if a.owed > mostSaved { // or the next lump could put nothing off
+		most = max(a.owed-time.Duration(elapsed*a.Least), mostSaved)
 	}
 	a.owed = min(a.owed+time.Duration(elapsed*a.Least), most)
 	a.saved = min(a.saved+time.Duration(elapsed*a.Most), max(a.owed, Quantum))
@@ -45,4 +52,9 @@ func (a *Allowance) Spend(used time.Duration) {
 }
 
 // Allows reports whether the work may go on.
-func (a *Allowance) Allows(inRound bool) bool { return a.saved > 0 && (a.overdue || !inRound) }
+func (a *Allowance) Allows(inRound bool) bool {
+	if a.GivesWay {
+		return a.saved > 0 && a.owed >= mostDeferred
+	}
+	return a.saved > 0 && (a.overdue || !inRound)
+}

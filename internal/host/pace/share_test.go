@@ -57,3 +57,33 @@ func TestOnlyWorkThatWaitsSavesUpThroughALongRound(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkGivesWayToCallsForAWhileAndLosesNothing(t *testing.T) {
+	const step, least = 10 * time.Microsecond, 0.1
+	a, now := Allowance{Least: least, Most: least}, time.Duration(0)
+	// run returns how much the work has had, beside rounds that never rest.
+	run := func(length time.Duration, wanted, callsWait bool) (had time.Duration) {
+		a.GivesWay = callsWait
+		for end := now + length; now < end; now += step {
+			if a.Earn(now, wanted); wanted && a.Allows(true) {
+				a.Spend(step)
+				had += step
+			}
+		}
+		return had
+	}
+	const patience = time.Duration(float64(mostDeferred) / least)
+	for range 2 {
+		if had := run(patience*3/4, true, true); had > 0 {
+			t.Errorf("it had %v while calls waited", had)
+		}
+		if had := run(time.Second+patience/4, true, true); had < 95*time.Millisecond {
+			t.Errorf("it had %v of a second, since calls always waited", had)
+		}
+		run(time.Second, false, false)
+	}
+	run(patience, true, true)
+	if had := run(patience, true, false); had < 2*mostDeferred-2*Quantum {
+		t.Errorf("it has made up only %v", had)
+	}
+}
