@@ -138,6 +138,8 @@ type Scheduler struct {
 	// changed asks for another look at the queues, and so does the sync that awaitedSync numbers.
 	changed     bool
 	awaitedSync uint64
+	// freed asks for a survey at once. A checkpoint has ended while all writes are refused, and only a survey shows the room.
+	freed bool
 
 	// The last survey's findings. Each is checked again when its turn comes.
 	replays, reliefs, checkpoints, spares, standbys queue
@@ -294,7 +296,7 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 		s.hurry(f)
 	}
 	// A node that is stopping must see the last of its work first.
-	surveyed := ticked && s.loop.Now() >= s.surveyAt || s.loop.Draining() && s.candidates() == 0
+	surveyed := ticked && s.loop.Now() >= s.surveyAt || s.freed || s.loop.Draining() && s.candidates() == 0
 	if surveyed {
 		s.survey()
 	}
@@ -361,7 +363,7 @@ func (s *Scheduler) survey() {
 		clear(*q)
 		*q = (*q)[:0]
 	}
-	s.stuck, s.unready = nil, 0
+	s.stuck, s.unready, s.freed = nil, 0, false
 	s.Cache.beginSurvey()
 	var owed int64
 	s.dirty.Each(func(f *File) { owed = max(owed, s.inspect(f)) })
@@ -566,7 +568,7 @@ func (s *Scheduler) startSpare(limit int) bool {
 
 // noteCheckpoint takes the time that one took.
 func (s *Scheduler) noteCheckpoint(took time.Duration) {
-	s.checkpointedAt = s.loop.Now()
+	s.checkpointedAt, s.freed = s.loop.Now(), s.Admits() == 0
 	s.spareAt = max(s.spareAt, s.loop.Now()+max(spareGap, took*(spareShare-1)))
 }
 
