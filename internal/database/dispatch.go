@@ -84,7 +84,9 @@ func (t *tenant) continueTransaction(x *executor, j *job) bool {
 	case t.mayNotWrite(j):
 		t.lose(wasSuspended)
 	default: // a transaction was admitted when it began, and refusing it now would only prolong it
-		t.waiting.answered.add(t.txn)
+		if !x.pipeline.Closes() { // as a node does for a client that has hung up, and is going to repeat its BEGIN
+			t.waiting.answered.add(t.txn)
+		}
 		t.write(x, j, nil)
 		return true
 	}

@@ -117,3 +117,18 @@ func TestARepeatedBeginEndsItsEarlierAttempts(t *testing.T) {
 	}
 	second.expect("ok 1,2,3", "COMMIT", all)
 }
+
+func TestABeginThatTheNodeHasUndoneCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	c := h.ownClient()
+	call := c.call
+	call.Body = append([]byte(beginField+`a",`), body("", "BEGIN IMMEDIATE", "INSERT INTO t SELECT max(a) + 1 FROM t")[1:]...)
+	undo, begun := call.Undoing((<-h.submit(call)).Body)
+	if !begun {
+		t.Fatal("no transaction has begun")
+	}
+	<-h.submit(undo)
+	c.check(h.submit(call), "ok ok")
+	c.expect("1,2 ok", all, "COMMIT")
+}
