@@ -136,6 +136,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [quiet-nodes.md](quiet-nodes.md): preparing the log, syncing by the budget, and short rounds with bursts.
 - [late-pace.md](late-pace.md): a pace that waits later and less, and a busy node that took itself for idle.
 - [even-checkpoints.md](even-checkpoints.md): a share of the CPU for the work on files.
+- [sleeping-pages.md](sleeping-pages.md): a sleeping database keeps its hot pages, and the least that a start must read.
 - [cold-starts.md](cold-starts.md): the full rate meets sleeping databases, and the disk's limit on that.
 - [one-admission.md](one-admission.md): the one function that admits a call, and what a node may spend on refusing.
 - [overload.md](overload.md): what a refusal costs, and why a quicker one gets less done.

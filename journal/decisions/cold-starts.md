@@ -1,7 +1,7 @@
 # The full rate meets sleeping databases
 
 **Decision.** An import leaves the page cache to leaders. A handshake is charged as it is let in. A turn that waits for the disk goes on with its calls.
-A node that has just woken refuses nothing for three seconds. With empty caches a start still takes ten seconds, which is the disk's limit.
+A node that has just woken refuses nothing for three seconds. With empty caches a start still takes ten seconds, which is the disk's limit. Databases that have been used now [keep their pages](sleeping-pages.md), and hits are no longer counted.
 
 Runs are of three secure reference nodes with 240 busy firms at full size, so that 18,000 writes/s loads each as 30,000 does five. To stand for a machine that is 1.7 times slower, some offered
 15,300 to 17,000/s and had disks that were 1.7 times faster. The machine was busy beside them, and they were not audited.
