@@ -47,6 +47,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since 0.2.0**
 
+- [One tenant's large rows had its neighbours' refused](intake-shuts-out-a-neighbour.md)
 - [On a busy core, a cold database read two pages in three singly](regions-turn-themselves-off.md)
 - [A node went on refusing writes after a checkpoint had freed its log](freed-log-still-refuses.md)
 - [After one slow transaction, two thirds of a database's transactions failed for as long as they kept coming](abandoned-begin-keeps-the-lock.md)

@@ -12,7 +12,7 @@ So turns stayed late, small calls were refused too, and the clients sent each bo
 
 **Fix.** Bodies over 256 KiB pass an intake at the node that has the client (`api/admission/intake.go`).
 
-- 16 MiB for each CPU are inside at once. The rest wait unread, steps of transactions first. One that waits for its client, a lock or another node stops counting.
+- 16 MiB for each CPU are inside at once. The rest wait unread, and [databases take turns](intake-shuts-out-a-neighbour.md). One that waits for its client, a lock or another node stops counting.
 - A burst of 512 MiB is queued. Once the line has stood for 2 s it is short, and what does not fit is refused unread.
 - A body that the leader then refuses keeps its room for a second, which bounds the reading that is done in vain.
 - Most clients send all before they read, so even that refusal costs a copy. Beyond 384 MiB a second, refusals are held back. That is what ends the overload for clients that repeat at once.
@@ -38,7 +38,10 @@ Three nodes of one CPU had 100 postings a second, beside 40 calls of 30 MB a sec
 
 With 32 MiB the leaders still refused some that had waited at the intake. With clients that have no budget and 32 MiB, 72% were served, and their backlog fell steadily afterwards.
 
-**Tests.** `admission.TestABurstOfUploadsIsWorkedOffAndAFloodRefusedAtOnce`, `admission.TestSlowUploadsKeepNobodyOut`, `admission.TestRefusalsAreHeldBackOnlyWhenTheyWouldTakeMuch`,
+**A wrong guess** was that a body which takes over 100 ms to read has a slow client. Beside a process that took 40% of each CPU, the node itself was that slow with 30 MB, let in another each time, and postings took 6.7 s again.
+Now a body counts for as long as it keeps arriving, and one that has paused must be let in again.
+
+**Tests.** `admission.TestANodeThatReadsSlowlyLetsInNoMoreForThat`, `admission.TestABurstOfUploadsIsWorkedOffAndAFloodRefusedAtOnce`, `admission.TestSlowUploadsKeepNobodyOut`, `admission.TestRefusalsAreHeldBackOnlyWhenTheyWouldTakeMuch`,
 `admission.TestASurplusBodyIsRefusedUnread`, `hrana.TestARefusalNeedsNoLongValue`, `database.TestALargeBodyStandsInTheLineOfBulkWorkBeforeItIsDecoded`.
 
 **Cost.** A refusal that is held back can take up to 15 s. Bodies of unknown size, and WebSocket messages, are not refused unread: they wait, since a refusal would end their socket.

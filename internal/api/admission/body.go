@@ -38,9 +38,13 @@ func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hol
 		return start, Hold{}, p
 	}
 	body := make([]byte, size)
-	if n, err := io.ReadFull(r, body[copy(body, start):]); err != nil {
-		hold.Release()
-		return startOf(body[:len(start)+n]), Hold{}, unreadable(err)
+	for have := copy(body, start); have < len(body); {
+		n, err := io.ReadFull(r, body[have:min(have+piece, len(body))])
+		if have += n; err != nil {
+			hold.Release()
+			return startOf(body[:have]), Hold{}, unreadable(err)
+		}
+		pass.renew(size, readTime)
 	}
 	pass.arrived(size)
 	return body, hold, nil
@@ -102,7 +106,7 @@ func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Probl
 	for err == nil && size <= g.maxBody {
 		next := min(size+min(size, maxStep), g.maxBody)
 		if size > large && hold.pass == nil { // it waits like a step of a transaction, since a refusal would end its socket
-			if hold.pass = g.intake.enter(grant.Database, maxStep, true); hold.pass == nil {
+			if hold.pass = g.intake.enter(grant.Database, piece, true); hold.pass == nil {
 				return slices.Concat(parts...), hold, noRoom()
 			}
 		}
@@ -114,6 +118,9 @@ func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Probl
 			more, err = r.Read(part[n:]) // io.ReadFull would not tell a body's end from its loss
 		}
 		parts, size = append(parts, part[:n]), size+int64(n)
+		if size%piece < int64(n) {
+			hold.pass.renew(size, readTime)
+		}
 	}
 	switch {
 	case size > g.maxBody:

@@ -13,13 +13,14 @@ const (
 	large      = 256 << 10
 	largePause = time.Second // see [WaitHeader]
 
-	// So much is inside at once, and always one. A body that takes longer than readTime to arrive, or than workTime to be
-	// answered, is waiting for its client, a lock or another node. It no longer counts.
-	maxInside          = 16 << 20
+	// So much is inside at once, and always one. A body may be waiting for its client, a lock or another node. So it no longer
+	// counts if a piece of it takes readTime to arrive, or its answer takes workTime for each maxInside. But it may
+	// as well be this node that is slow, so a body that goes on arriving must be let in again.
+	maxInside, piece   = 16 << 20, 4 << 20
 	readTime, workTime = 100 * time.Millisecond, time.Second
 
 	// A burst may wait, up to longLine and maxWait. But once one has waited for standsAfter, and until none has been refused
-	// for as long, the line is short. A database must then leave as much of it as it has.
+	// for as long, a body is refused if more than shortLine would go before it.
 	longLine, shortLine  = 512 << 20, 32 << 20
 	maxWait, standsAfter = 15 * time.Second, 2 * time.Second
 
@@ -35,6 +36,7 @@ type intake struct {
 	mu         sync.Mutex
 	inside     []*pass
 	line       []*pass // oldest first
+	clock      int64   // the latest turn that was let in
 	shortUntil time.Time
 	refusedTo  time.Time // the allowance for refusals is spent until then
 }
@@ -44,51 +46,70 @@ type pass struct {
 	in       *intake
 	database string
 	size     int64
-	finishes bool // it may be a step of a transaction
+	finishes bool // it may be a step of a transaction, or has been read in part
 	came     time.Time
+	turn     int64 // see queue
 	let      chan struct{}
 	expiry   *time.Timer // set once it is let in
 }
 
 func (in *intake) scaled(bytes int64) int64 { return int64(float64(bytes) * in.cpus) }
 
-func sizeOf(passes []*pass, database string) (all, own int64) {
+func sizeOf(passes []*pass, counts func(*pass) bool) (sum int64) {
 	for _, p := range passes {
-		if all += p.size; p.database == database {
-			own += p.size
+		if counts(p) {
+			sum += p.size
 		}
 	}
-	return all, own
+	return sum
+}
+
+// queue gives a body its turn, so that databases share the intake by bytes. It comes after the others of its database,
+// but one that finishes only after those that do.
+func (p *pass) queue(bytes int64) {
+	p.came, p.turn = time.Now(), p.in.clock
+	for _, other := range p.in.line {
+		if other.database == p.database && (other.finishes || !p.finishes) {
+			p.turn = max(p.turn, other.turn)
+		}
+	}
+	p.turn += bytes
 }
 
 // enter waits for a body's turn, and returns nil if it is refused.
 func (in *intake) enter(database string, size int64, finishes bool) *pass {
-	p := &pass{in: in, database: database, size: size, finishes: finishes, came: time.Now(), let: make(chan struct{})}
+	p := &pass{in: in, database: database, size: size, finishes: finishes}
 	in.mu.Lock()
-	if !in.hasRoom(p) {
+	if p.queue(size); !in.hasRoom(p) {
 		in.mu.Unlock()
 		return nil
 	}
-	in.line = append(in.line, p)
-	in.unlock()
-	select {
-	case <-p.let:
-		return p
-	case <-time.After(maxWait):
+	if !p.await() {
 		p.leave()
 		return nil
+	}
+	return p
+}
+
+// await releases the lock, and reports whether the body was let in within maxWait.
+func (p *pass) await() bool {
+	p.let, p.in.line = make(chan struct{}), append(p.in.line, p)
+	p.in.unlock()
+	select {
+	case <-p.let:
+		return true
+	case <-time.After(maxWait):
+		return false
 	}
 }
 
 func (in *intake) hasRoom(p *pass) bool {
-	if len(in.line) == 0 || p.finishes {
+	ahead := sizeOf(in.line, func(other *pass) bool { return other.turn <= p.turn })
+	switch {
+	case p.finishes || ahead == 0 || ahead+p.size <= in.scaled(shortLine):
 		return true
-	}
-	all, own := sizeOf(in.line, p.database)
-	if p.came.Sub(in.line[0].came) < standsAfter && p.came.After(in.shortUntil) {
-		return all+p.size <= in.scaled(longLine)
-	} else if all+own+p.size <= in.scaled(shortLine) {
-		return true
+	case p.came.Sub(in.line[0].came) < standsAfter && p.came.After(in.shortUntil):
+		return ahead+p.size <= in.scaled(longLine)
 	}
 	in.shortUntil = p.came.Add(standsAfter)
 	return false
@@ -97,27 +118,41 @@ func (in *intake) hasRoom(p *pass) bool {
 // unlock first lets in those that fit.
 func (in *intake) unlock() {
 	defer in.mu.Unlock()
-	for len(in.line) > 0 {
-		p := in.next()
-		if all, _ := sizeOf(in.inside, ""); all > 0 && all+p.size > in.scaled(maxInside) {
-			return
-		}
-		in.line, in.inside = p.outOf(in.line), append(in.inside, p)
-		p.expiry = time.AfterFunc(readTime, p.leave)
+	for p := in.next(); p != nil; p = in.next() {
+		in.clock = max(in.clock, p.turn)
+		p.countFor(readTime)
 		close(p.let)
 	}
 }
 
-// next is the oldest step of a transaction, or else the oldest of a database that has none inside, or else the oldest.
-func (in *intake) next() *pass {
-	i := slices.IndexFunc(in.line, func(p *pass) bool { return p.finishes })
-	if i < 0 {
-		i = slices.IndexFunc(in.line, func(p *pass) bool {
-			_, own := sizeOf(in.inside, p.database)
-			return own == 0
-		})
+// next returns the body whose turn it is, if that fits. One database cannot keep the others out, as by waiting for its
+// own lock: against them, it counts for half of the room at most.
+func (in *intake) next() (first *pass) {
+	if len(in.line) == 0 {
+		return nil
 	}
-	return in.line[max(i, 0)]
+	room, inside := in.scaled(maxInside), map[string]int64{}
+	for _, p := range in.inside {
+		inside[p.database] += p.size
+	}
+	for _, p := range in.line {
+		if own := inside[p.database]; (own == 0 || own+p.size <= room) && (first == nil || p.turn < first.turn) {
+			first = p
+		}
+	}
+	if first == nil || len(inside) == 0 {
+		return first
+	}
+	var all, excused int64
+	for database, size := range inside {
+		if all += size; database != first.database {
+			excused = max(excused, size-room/2)
+		}
+	}
+	if all-excused+first.size > room {
+		return nil
+	}
+	return first
 }
 
 // holdBack comes before a refusal, and reports whether it has waited.
@@ -135,27 +170,52 @@ func (p *pass) outOf(passes []*pass) []*pass {
 	return slices.DeleteFunc(passes, func(other *pass) bool { return other == p })
 }
 
-func (p *pass) change(f func(in *intake)) {
-	if p != nil {
-		p.in.mu.Lock()
-		defer p.in.unlock()
-		f(p.in)
+// countFor needs the lock.
+func (p *pass) countFor(d time.Duration) {
+	in := p.in
+	if in.line, in.inside = p.outOf(in.line), append(p.outOf(in.inside), p); p.expiry == nil {
+		p.expiry = time.AfterFunc(d, p.expire)
+	} else {
+		p.expiry.Reset(d)
 	}
 }
 
-// arrived says that all of the body has been read, and how large it is. It counts anew, with or without room.
+func (p *pass) expire() {
+	p.in.mu.Lock()
+	defer p.in.unlock()
+	p.in.inside = p.outOf(p.in.inside)
+}
+
+// renew has a body count for some time, which may first have to be let in again. It is too late to refuse it.
+func (p *pass) renew(size int64, d time.Duration) {
+	if p == nil {
+		return
+	}
+	p.in.mu.Lock()
+	if p.size = size; !slices.Contains(p.in.inside, p) {
+		p.finishes = true
+		p.queue(piece)
+		p.await()
+		p.in.mu.Lock()
+	}
+	p.countFor(d)
+	p.in.unlock()
+}
+
+// arrived says that all of the body has been read, and how large it is.
 func (p *pass) arrived(size int64) {
-	p.change(func(in *intake) {
-		p.size, in.inside = size, append(p.outOf(in.inside), p)
-		p.expiry.Reset(workTime)
-	})
+	p.renew(size, workTime*time.Duration(max(size, maxInside))/maxInside)
 }
 
 // leave may be repeated.
 func (p *pass) leave() {
-	p.change(func(in *intake) {
-		if in.inside, in.line = p.outOf(in.inside), p.outOf(in.line); p.expiry != nil {
-			p.expiry.Stop()
-		}
-	})
+	if p == nil {
+		return
+	}
+	in := p.in
+	in.mu.Lock()
+	defer in.unlock()
+	if in.inside, in.line = p.outOf(in.inside), p.outOf(in.line); p.expiry != nil {
+		p.expiry.Stop()
+	}
 }

@@ -121,7 +121,7 @@ func TestASurplusBodyIsRefusedUnread(t *testing.T) {
 		g := &Controller{maxBody: DefaultMaxBody, bodies: newBudget(DefaultBudget, DefaultBudget, nil), intake: intake{cpus: 1}}
 		var others sync.WaitGroup
 		for range longLine / upload {
-			others.Go(func() { g.intake.enter("other", upload, false).arrived(upload) })
+			others.Go(func() { g.intake.enter("", upload, false).arrived(upload) })
 		}
 		time.Sleep(standsAfter)
 		for _, unsent := range []bool{false, true} {
@@ -141,4 +141,64 @@ func TestASurplusBodyIsRefusedUnread(t *testing.T) {
 		others.Wait()
 		time.Sleep(workTime)
 	})
+}
+
+// A crawler is a body on a node that is short of CPU: to read it takes longer the more are being read.
+type crawler struct{ reading, most *atomic.Int64 }
+
+func (c crawler) Read(p []byte) (int, error) {
+	at := c.reading.Add(1)
+	defer c.reading.Add(-1)
+	c.most.Store(max(c.most.Load(), at))
+	time.Sleep(time.Duration(at) * 40 * time.Millisecond * time.Duration(len(p)) / piece)
+	return len(p), nil
+}
+
+func TestANodeThatReadsSlowlyLetsInNoMoreForThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Controller{maxBody: DefaultMaxBody, bodies: newBudget(1<<30, 1<<30, nil), intake: intake{cpus: 1}}
+		c := crawler{new(atomic.Int64), new(atomic.Int64)}
+		var calls sync.WaitGroup
+		for range 8 {
+			calls.Go(func() {
+				_, hold, p := g.ReadBody(Grant{}, Unsent{c}, DefaultMaxBody)
+				if hold.Release(); p != nil {
+					t.Error(p)
+				}
+			})
+		}
+		if calls.Wait(); c.most.Load() > 1 {
+			t.Errorf("%d were read at once", c.most.Load())
+		}
+	})
+}
+
+func TestOneDatabaseKeepsNoOtherWaiting(t *testing.T) {
+	for _, size := range []int64{upload, DefaultMaxBody} {
+		for _, finishes := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				in := intake{cpus: 1}
+				var stop atomic.Bool
+				var calls sync.WaitGroup
+				for range 40 { // which are never answered, as behind a lock
+					calls.Go(func() {
+						for ; !stop.Load(); time.Sleep(time.Second) {
+							in.enter("a", size, finishes).arrived(size)
+						}
+					})
+				}
+				for range 40 {
+					time.Sleep(500 * time.Millisecond)
+					began := time.Now()
+					pass := in.enter("b", upload, false)
+					if pass.leave(); pass == nil || time.Since(began) > 0 {
+						t.Errorf("beside bodies of %d bytes, it was taken after %v: %v", size, time.Since(began), pass != nil)
+					}
+				}
+				stop.Store(true)
+				calls.Wait()
+				time.Sleep(maxWait)
+			})
+		}
+	}
 }

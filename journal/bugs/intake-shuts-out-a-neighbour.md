@@ -1,0 +1,16 @@
+# One tenant's large rows had its neighbours' refused
+
+Status: fixed
+
+**Found by.** The tester of [the intake of large bodies](burst-of-uploads-stops-every-database.md), before any release had it.
+
+**How it showed.** One tenant wrote rows of 4 MiB over 40 WebSockets, and all 40 of a neighbour's writes of 300 KiB were refused, some after 15 s. Forty plain calls that waited for that tenant's own lock had 17 of 40 refused.
+
+**Cause.** Messages and steps of transactions went before all other bodies, of any database. A short line refused everybody while one database's burst was still in it. And bodies that waited for a lock could take all the room.
+
+**Fix.** Databases take turns by bytes, and a step goes first only within its own. A body is judged by what would go before it, and not by the whole line. Against the others, one database counts for half of the room at most.
+With the tester's four loads, none of the neighbour's 80 writes was refused, and the slowest took 0.12 s.
+
+**Test.** `admission.TestOneDatabaseKeepsNoOtherWaiting`.
+
+**Cost.** Up to half as much again can be inside. Two databases whose large bodies all wait for locks can still hold up a third's for a second or two.
