@@ -26,6 +26,8 @@ const (
 
 	// So many seconds of piling up spend the budget. It stays so for spentFor, in which the nodes return from an outage.
 	secondsToSpend, spentFor = 4, 15 * time.Second
+	// After maxSpent it lapses, to see whether calls still pile up. Fixed workers that give up and return look as if they did.
+	maxSpent = time.Minute
 	// maxHold is that short time.
 	maxHold = 3 * time.Second
 	// maxCredit is how many successes a database can save up. Without any, it gets a repeat every overloadGap.
@@ -66,23 +68,28 @@ func askedWait(h http.Header) time.Duration {
 
 // A budget is a client's. It counts the calls that are held up, by a failure or in a line, and those of them that are then served.
 type budget struct {
-	mu             sync.Mutex
-	second         time.Time // when the counts began
-	heldUp, served int
-	pilingUp       int // for so many seconds on end
-	spentUntil     time.Time
+	mu                     sync.Mutex
+	second                 time.Time // when the counts began
+	heldUp, served         int
+	pilingUp               int // for so many seconds on end
+	spentSince, spentUntil time.Time
 }
 
 func (b *budget) count(heldUp, served int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if time.Since(b.second) >= time.Second {
-		if b.pilingUp++; b.heldUp <= 1+b.served*3/2 {
+	if now := time.Now(); now.Sub(b.second) >= time.Second {
+		if !now.Before(b.spentUntil) {
+			b.spentSince = now
+		}
+		if b.pilingUp++; now.Sub(b.spentSince) >= maxSpent {
+			b.pilingUp, b.spentUntil = 0, now
+		} else if b.heldUp <= 1+b.served*3/2 {
 			b.pilingUp = 0
 		} else if b.pilingUp >= secondsToSpend {
-			b.spentUntil = time.Now().Add(spentFor)
+			b.spentUntil = now.Add(spentFor)
 		}
-		b.second, b.heldUp, b.served = time.Now(), 0, 0
+		b.second, b.heldUp, b.served = now, 0, 0
 	}
 	b.heldUp, b.served = b.heldUp+heldUp, b.served+served
 }

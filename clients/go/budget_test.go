@@ -242,3 +242,62 @@ func TestWritesThatWaitAndFailHoldUpNoRead(t *testing.T) {
 		writes.Wait()
 	})
 }
+
+// work has workers repeat a call for some time, with a pause after each error, and returns when the last of those was.
+func work(workers int, length time.Duration, call func(worker int) error) (lastError time.Duration) {
+	began := time.Now()
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for i := range workers {
+		all.Go(func() {
+			for time.Since(began) < length {
+				if call(i) != nil {
+					mu.Lock()
+					lastError = time.Since(began)
+					mu.Unlock()
+					time.Sleep(time.Second)
+				}
+			}
+		})
+	}
+	all.Wait()
+	return lastError
+}
+
+// besideAnOutage runs a test in which another database of the client spends its budget, from second 10 to 17.
+func besideAnOutage(t *testing.T, node func() fault, test func(*testing.T, *sql.DB)) {
+	synctest.Test(t, func(t *testing.T) {
+		began, node := time.Now(), node()
+		_, db := connect(t, script(func(l *link, r *http.Request, body []byte, deliver func() []byte) (*http.Response, error) {
+			if !strings.Contains(r.URL.Path, "/other/") {
+				return node(l, r, body, deliver)
+			} else if since := time.Since(began); since > 10*time.Second && since < 17*time.Second {
+				return refusedWith(hrana.CodeNotApplied)(l, r, body, deliver)
+			}
+			return respond(200, deliver())
+		}), Config{Timeout: time.Hour})
+		var trickle sync.WaitGroup
+		trickle.Go(func() { offer(100, 20*time.Second, insertInto(beside(t, db, "other"))).Wait() })
+		test(t, db)
+		trickle.Wait()
+	})
+}
+
+func TestFixedWorkersKeepTheirLineWhateverSpendsTheBudget(t *testing.T) {
+	for _, start := range []time.Duration{0, 16 * time.Second} {
+		besideAnOutage(t, func() fault { return lockAfter(func() time.Duration { return 100 * time.Millisecond }) }, func(t *testing.T, db *sql.DB) {
+			time.Sleep(start)
+			if last := work(200, 40*time.Second, func(int) error { return getLock(t, db)() }); last > 0 {
+				t.Errorf("of those that began at %v, one failed after %v", start, last)
+			}
+		})
+	}
+}
+
+func TestCallsThatGiveUpDoNotKeepTheBudgetSpent(t *testing.T) {
+	besideAnOutage(t, func() fault { return serving(100 * time.Millisecond) }, func(t *testing.T, db *sql.DB) {
+		if last := work(200, 3*time.Minute, func(int) error { return insertInto(db)() }); last > 20*time.Second+maxSpent {
+			t.Errorf("a worker failed after %v", last)
+		}
+	})
+}

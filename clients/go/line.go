@@ -28,6 +28,8 @@ type line struct {
 	mu                 sync.Mutex
 	moved, movingSince time.Time     // when a call was last served, and the first since a standstill
 	each               time.Duration // for how long the last few have had their places
+	longest, growths   int64         // its length when it last grew, and in how many seconds it has
+	grew               time.Time
 }
 
 // A place lets a call be sent. The zero value is none.
@@ -62,8 +64,11 @@ func (c *call) awaitPlace(ctx context.Context, timeout <-chan time.Time) *Error 
 	c.noteHeldUp()
 	entered, ahead := time.Now(), l.waiting.Add(1)
 	defer l.waiting.Add(-1)
+	l.noteLength(ahead, c.client.budget.isSpent())
+	// Only BEGINs stay in their line while they fail, so only its length tells how many callers there are.
+	givesUpAfter := func(held time.Duration) bool { return c.givesUpAfter(held) && (common != nil || l.hasKeptGrowing()) }
 	each, _ := l.movement()
-	if expected := each * time.Duration(ahead) / time.Duration(max(l.placed.Load(), maxBegins)); c.givesUpAfter(2 * expected) { // so that few give up later
+	if expected := each * time.Duration(ahead) / time.Duration(max(l.placed.Load(), maxBegins)); givesUpAfter(2 * expected) { // so that few give up later
 		return errOverBudget(why)
 	}
 	select {
@@ -76,7 +81,7 @@ func (c *call) awaitPlace(ctx context.Context, timeout <-chan time.Time) *Error 
 	case <-ctx.Done():
 		return errTimeIsUp
 	}
-	if _, moving := l.movement(); c.givesUpAfter(min(time.Since(entered), moving)) {
+	if _, moving := l.movement(); givesUpAfter(min(time.Since(entered), moving)) {
 		return errOverBudget(why)
 	}
 	return nil
@@ -110,6 +115,27 @@ func (c *call) yield() {
 	if c.place.line != &c.lockers {
 		c.place.leave(false)
 	}
+}
+
+// noteLength takes that of the line with a newcomer.
+func (l *line) noteLength(length int64, isSpent bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if length == 1 {
+		l.longest, l.growths = 0, 0
+	} else if !isSpent && time.Since(l.grew) > spentFor {
+		l.growths = 0
+	}
+	if length > l.longest+l.longest/8 && time.Since(l.grew) >= time.Second {
+		l.longest, l.growths, l.grew = length, l.growths+1, time.Now()
+	}
+}
+
+// hasKeptGrowing is false for a line of fixed workers, which grows once, however long it is.
+func (l *line) hasKeptGrowing() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.growths >= secondsToSpend
 }
 
 // movement returns how long a call keeps its place, and for how long the line has moved. Both are zero for one that

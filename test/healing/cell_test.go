@@ -1,6 +1,7 @@
 package healing
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"testing"
@@ -10,7 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
-// One client posts to the databases of two cells, of which one dies.
+// One client posts to the databases of two cells, of which one dies. -holds sets the rate of that.
 func TestADeadCellHoldsUpNoOther(t *testing.T) {
 	if !*full {
 		t.Skip("it only measures, and needs -full")
@@ -43,9 +44,8 @@ func TestADeadCellHoldsUpNoOther(t *testing.T) {
 		s.names, s.dbs = append(s.names, name), append(s.dbs, all.dbs[i])
 	}
 	t.Run("down", func(t *testing.T) {
-		for _, s := range tr.streams {
-			defer s.offer(rate, len(s.dbs))()
-		}
+		defer others.offer(rate, len(others.dbs))()
+		defer dead.offer(cmp.Or(*holds, rate), len(dead.dbs))()
 		v := observe(t, tr, tr.streams, 20*time.Second, func() {
 			harness.Kill(doomed...)
 			time.Sleep(length)

@@ -5,8 +5,10 @@ const MAX_PAUSE = 400;
 // It bounds the doubling, and not what a node asks for.
 const MAX_OVERLOAD_PAUSE = 2000;
 // So many seconds of piling up spend the budget. It stays so for SPENT_FOR, in which the nodes return from an outage.
-const SECONDS_TO_SPEND = 4;
-const SPENT_FOR = 15_000;
+export const SECONDS_TO_SPEND = 4;
+export const SPENT_FOR = 15_000;
+// After so long it lapses, to see whether calls still pile up. Fixed workers that give up and return look as if they did.
+const MAX_SPENT = 60_000;
 // How long overload may hold a call meanwhile.
 const MAX_HOLD = 3000;
 // How many successes a database can save up. Without any, it gets a repeat every OVERLOAD_GAP.
@@ -87,6 +89,7 @@ export class Budget {
   #served = 0;
   /** For so many seconds on end. */
   #pilingUp = 0;
+  #spentSince = 0;
   #spentUntil = -Infinity;
   /** Of the databases that have had a failure: of their reads, and of their other calls. */
   readonly paces = new Map<string, [Pace, Pace]>();
@@ -95,6 +98,8 @@ export class Budget {
     const now = performance.now();
     if (now - this.#second >= 1000) {
       this.#pilingUp = this.#heldUp > 1 + this.#served * 1.5 ? this.#pilingUp + 1 : 0;
+      if (now >= this.#spentUntil) this.#spentSince = now;
+      if (now - this.#spentSince >= MAX_SPENT) [this.#pilingUp, this.#spentUntil] = [0, now];
       if (this.#pilingUp >= SECONDS_TO_SPEND) this.#spentUntil = now + SPENT_FOR;
       [this.#second, this.#heldUp, this.#served] = [now, 0, 0];
     }

@@ -1,5 +1,5 @@
 // Calls that wait in the client, in order, for one of a few places.
-import { AWAY_AFTER, type Budget } from "./budget.js";
+import { AWAY_AFTER, SECONDS_TO_SPEND, SPENT_FOR, type Budget } from "./budget.js";
 import { kinds, type Reply, type Request } from "./request.js";
 import { mayWrite } from "./sql.js";
 
@@ -23,6 +23,10 @@ export class Line {
   #movingSince = -Infinity;
   /** For how long the last few have had their places. */
   #each = 0;
+  /** Its length when it last grew, when that was, and in how many seconds it has. */
+  #longest = 0;
+  #grew = -Infinity;
+  #growths = 0;
 
   constructor(
     readonly places: number,
@@ -33,9 +37,16 @@ export class Line {
     return this.#taken === 0;
   }
 
-  /** A line that stands still waits for a long transaction, or for a leader, which is no overload. */
+  /** A line that stands still waits for a long transaction, or for a leader, which is no overload. One of fixed workers grows only once. */
   #isTooLong(now: number, wait: number): boolean {
-    return now - this.#moved <= AWAY_AFTER && this.budget.isTooLong(wait);
+    return now - this.#moved <= AWAY_AFTER && this.#growths >= SECONDS_TO_SPEND && this.budget.isTooLong(wait);
+  }
+
+  /** Takes that of the line with a newcomer. */
+  #noteLength(length: number, now: number): void {
+    if (length === 1) [this.#longest, this.#growths] = [0, 0];
+    else if (now - this.#grew > SPENT_FOR && !this.budget.isSpent) this.#growths = 0;
+    if (length > this.#longest * 1.125 && now - this.#grew >= 1000) [this.#longest, this.#grew, this.#growths] = [length, now, this.#growths + 1];
   }
 
   enter(now: number): Place | Promise<Place> {
@@ -44,6 +55,7 @@ export class Line {
       return now;
     }
     this.budget.count(1, 0);
+    this.#noteLength(this.#waiting.size + 1, now);
     const expected = (this.#each * (this.#waiting.size + 1)) / this.places;
     if (this.#isTooLong(now, 2 * expected)) return undefined; // so that few give up later
     return new Promise((resolve) => this.#waiting.set(this.#first + this.#waiting.size, { entered: now, resolve }));

@@ -12,6 +12,8 @@ _MAX_PAUSE = 0.4
 _MAX_OVERLOAD_PAUSE = 2.0
 # So many seconds of piling up spend the budget. It stays so for _SPENT_FOR, in which the nodes return from an outage.
 _SECONDS_TO_SPEND, _SPENT_FOR = 4, 15.0
+# After so long it lapses, to see whether calls still pile up. Fixed workers that give up and return look as if they did.
+_MAX_SPENT = 60.0
 # How long overload may hold a call meanwhile.
 _MAX_HOLD = 3.0
 # How many successes a database can save up. Without any, it gets a repeat every _OVERLOAD_GAP.
@@ -99,7 +101,7 @@ class Budget:
         self._second = -math.inf  # when the counts began
         self._held_up = self._served = 0
         self._piling_up = 0  # for so many seconds on end
-        self._spent_until = -math.inf
+        self._spent_since = self._spent_until = -math.inf
         self.paces: dict[str, tuple[Pace, Pace]] = {}  # of the databases that have had a failure: of their other calls, and of their reads
 
     def count(self, held_up: int, served: int) -> None:
@@ -107,6 +109,10 @@ class Budget:
             now = monotonic()
             if now - self._second >= 1:
                 self._piling_up = self._piling_up + 1 if self._held_up > 1 + self._served * 1.5 else 0
+                if now >= self._spent_until:
+                    self._spent_since = now
+                if now - self._spent_since >= _MAX_SPENT:
+                    self._piling_up, self._spent_until = 0, now
                 if self._piling_up >= _SECONDS_TO_SPEND:
                     self._spent_until = now + _SPENT_FOR
                 self._second, self._held_up, self._served = now, 0, 0
