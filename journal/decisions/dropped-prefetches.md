@@ -32,13 +32,16 @@ every 200 ms for a minute. The run was audited, and the host took 0.7%. A write 
 | Change | Where it acts | All of a call's work, ±0.7 | Idle time gained, ±0.8 | |
 |---|---|---|---|---|
 | **Cold pages are read through** | The turn: -3.4 ±0.4 | -3.3 | 2.9 | Kept |
-| **A record and its image together** | Lending: -0.45 ±0.11 | -0.4 | -0.1 | Kept. Three other runs of a prototype had -0.25 to -0.5 there, and -0.7 to -2.1 in all |
+| **A record and its image together** | Lending: -0.45 ±0.11 | -0.4 | -0.1 | Kept. Three runs of a prototype, two of them overloaded, had -0.25 to -0.5 there |
 | **TLS is not asked for a request while the socket has no news** | TLS: -0.42 ±0.12 | -0.5 | 0.9 | Kept |
 | **All routes share one copy of their leader's name** | Routing: -0.34 ±0.13 | -1.0 | 1.8 | Kept |
 | A reply's call and route are prefetched | Routing: 0.0 | 0.0 | 0.2 | No |
 | A follower does not prefetch the page that it checks next | Followers: +0.3 ±0.2 | | -1.4 | No |
 | A follower streams in each cold page that it will patch | Followers: +0.7 ±0.2 | | -0.6 | No |
 | Inner pages of indexes are read through too | The turn: +0.3 ±0.4 | +0.8 | -1.6 | No |
+
+A second run had 12,000/s, with rounds of 3 ms and bursts of 15, where a write cost 164 µs and the host took 0.4%. The four that were kept gave -3.9 ±0.4, -0.42 ±0.14, -0.33 ±0.13 and -0.51 ±0.19
+where they act. In all they gave -4.6, -0.4, 0.0 and -1.0, each ±0.7. The last three are too small to show in a whole write by themselves. No run was at full size.
 
 These failed in other runs of the same kind.
 
@@ -51,6 +54,10 @@ These failed in other runs of the same kind.
 | Statements, or the port's connections, are prefetched twice; bodies are read through one call ahead | 0.0 to +0.3, ±0.7 |
 | Pools of calls, jobs and buffers prefetch the next that they will give out | The wait moved into the prefetch: +0.2 ±0.7 |
 | Replies go to the port's list, without a touch of their connection | Routing -0.8 ±0.1, but -0.2 ±0.7 in all |
+| The engine's plans are fetched twice; or four values at a time, and not eight | +0.3 ±0.6; +0.6 ±0.6 |
+| A statement is prefetched again at its first use in a turn | -0.5 ±0.6 |
+| A slot's notes are prefetched with its page | +0.7 ±0.6 |
+| The port does not prefetch TLS's buffer | -0.65 in the port, and +0.7 in the kernel |
 | A flat table of verified tokens | -0.35 ±0.06 in verifying, and nothing in all |
 
 **Not known:** what the loads do on other processors. We had only this one. On a Xeon, a cold page took 0.55 µs however it was asked for, and prefetching the changed pages gained 1% at most.

@@ -1,6 +1,6 @@
 # Counting what a write does
 
-**The aim was a write for 0.8 of the CPU at saturation, by a design that does less. It is missed:** [what was kept](../decisions/dropped-prefetches.md) saves about 5 µs of 130.
+**The aim was a write for 0.8 of the CPU at saturation, by a design that does less. It is missed:** [what was kept](../decisions/dropped-prefetches.md) saves about 5 µs of 130, or 6 of 167 at a lower rate.
 The count shows why. Crossings, statements and system calls are near their least already, and what is left is waiting for memory, in hundreds of places.
 
 ## The count
