@@ -11,9 +11,6 @@ import (
 // logs. And it costs less among many others than between other kinds of work. So while the CPU is short,
 // the busy databases' calls wait for one burst of turns. That spends latency where it buys capacity, and
 // none on a node that has CPU to spare. Calls that do not wait go ahead of a burst. See journal/decisions/bursts.md.
-//
-// A lone worker does not wait for the burst if it has nothing else to do, since time that it leaves idle is lost. Its calls
-// then gather for just as long as the CPU needs, from one moment to the next. See journal/decisions/cell-pace.md.
 const (
 	// Bursts grow from minCoalesce to maxCoalesce apart as the share of the CPU that is in use grows from
 	// coalesceFrom to coalesceFully. They lower that share in turn. Package pace begins sooner, or shorter
@@ -90,9 +87,6 @@ func (s *Scheduler[D, C]) feed(ready int, now time.Duration) bool {
 	for burst := &s.coalescer.burst; burst.Len() > 0 && s.ready.len() < ready; {
 		s.scheduleGathered(burst.Pop(), now)
 	}
-	for next := &s.coalescer.next; s.lone() && next.Len() > 0 && s.ready.len() == 0; {
-		s.scheduleGathered(next.Pop(), now)
-	}
 	return s.ready.len() > 0
 }
 
@@ -111,10 +105,10 @@ func (s *Scheduler[D, C]) endCoalescing(now time.Duration) {
 	}
 	switch wait := g.burstAt + g.interval - now; {
 	case g.next.Len()+g.burst.Len() == 0:
-	case wait <= 0:
-		s.beginBurst(now)
-	case !s.lone():
+	case wait > 0:
 		s.reminder.Reset(wait)
+	default:
+		s.beginBurst(now)
 	}
 	s.feed(s.options.Workers*turnsPerWorker, now)
 }

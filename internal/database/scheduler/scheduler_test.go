@@ -43,7 +43,6 @@ func newNode(host Host) *node {
 // shortOfCPU returns a node whose calls wait for a burst that is an hour off.
 func shortOfCPU(interval time.Duration) *node {
 	n := newNode(idleHost{})
-	n.options.Workers = 2 // a lone one would not wait
 	n.coalescer.interval, n.coalescer.burstAt, n.coalescer.measuredAt = interval, time.Hour, 2*time.Hour
 	return n
 }

@@ -197,7 +197,7 @@ func (s *Scheduler[D, C]) detach(w *worker[D]) {
 	s.workers.detached++
 	s.freeRounds()
 	w.thread.LowerIfBusy(niceness(WriterNiceness, s.options.Crowded))
-	s.next(s.options.Now())
+	s.feedOpenings(1, s.options.Now())
 	s.WakeWorkers()
 }
 

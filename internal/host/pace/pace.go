@@ -26,8 +26,6 @@ const (
 	// If that is not enough, they grow by up to overtime as it grows from overtimeFrom to overtimeFully. Each millisecond of it adds
 	// some five to a write, so it is not spent for long reads, nor taken from transactions.
 	overtime, overtimeFrom, overtimeFully = 5 * time.Millisecond, 0.97, 0.995
-	// They also grow to longest as the busiest peer's need grows from cellFrom to cellFully, since it must read each round's frame.
-	cellFrom, cellFully = 0.95, 0.99
 	// memory is roughly how long a measurement counts. One collection should not slow the pace.
 	memory = 4 * Window
 	// An urgent round waits for one part in urgentShare of the time.
@@ -36,12 +34,8 @@ const (
 	unpacedCost = 1.4
 )
 
-// A Pace starts as that of an idle node. One goroutine may call Note, NoteCell and Needed, and any the rest.
+// A Pace starts as that of an idle node. One goroutine may call Note and Needed, and any the rest.
 type Pace struct {
-	// RunsTurns says that the rounds run the node's SQL themselves. They then grow while turns wait, and get no overtime.
-	RunsTurns bool
-
-	cell       float64 // how far the rounds are lengthened for a peer, up to one
 	usage      float64
 	foreground float64 // the part of it that is not long reads'
 	round      atomic.Int64
@@ -57,20 +51,12 @@ func (p *Pace) Note(foreground, background float64, elapsed time.Duration) {
 	p.foreground += (foreground - p.foreground) * weight
 	p.shortage.Store(math.Float64bits(ramp(p.usage, paceFrom, paceFully)))
 	var round float64
-	if p.lengthened() > 0 {
-		round = float64(shortest) * math.Pow(float64(longest)/float64(shortest), p.lengthened())
+	if p.usage > paceFrom {
+		round = float64(shortest) * math.Pow(float64(longest)/float64(shortest), p.Shortage())
 	}
 	p.round.Store(int64(math.Round(round)))
-	if !p.RunsTurns {
-		p.overtime.Store(int64(float64(overtime) * ramp(p.foreground, overtimeFrom, overtimeFully)))
-	}
+	p.overtime.Store(int64(float64(overtime) * ramp(p.foreground, overtimeFrom, overtimeFully)))
 }
-
-// NoteCell takes the share of its CPU that the busiest peer needs. The next Note acts on it.
-func (p *Pace) NoteCell(busiest float64) { p.cell = ramp(busiest, cellFrom, cellFully) }
-
-// lengthened is zero for rounds that do not wait, and one for the longest.
-func (p *Pace) lengthened() float64 { return max(p.Shortage(), p.cell) }
 
 // ramp rises from zero to one between two shares.
 func ramp(share, from, to float64) float64 { return min(max((share-from)/(to-from), 0), 1) }
@@ -91,4 +77,4 @@ func (p *Pace) Round(urgent bool) time.Duration {
 
 // Needed estimates the share of the CPU that would be in use with the longest rounds. Work in the
 // background may count on the rest, since short rounds give it up as soon as it is wanted.
-func (p *Pace) Needed() float64 { return p.foreground / (1 + (unpacedCost-1)*(1-p.lengthened())) }
+func (p *Pace) Needed() float64 { return p.foreground / (1 + (unpacedCost-1)*(1-p.Shortage())) }

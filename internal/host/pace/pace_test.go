@@ -31,13 +31,6 @@ func TestRoundsGrowWithTheShortageOfCPU(t *testing.T) {
 	}
 }
 
-func TestRoundsThatRunTurnsGetNoOvertime(t *testing.T) {
-	p := Pace{RunsTurns: true}
-	if p.Note(1, 0, time.Second); p.Round(false) != longest {
-		t.Errorf("rounds are %v apart", p.Round(false))
-	}
-}
-
 func TestOneBusyWindowDoesNotSlowThePace(t *testing.T) {
 	p := settled(0.5)
 	if p.Note(1, 0, Window); p.Round(false) != 0 {
