@@ -15,9 +15,12 @@ It is stated in [`clients/go/budget.go`](../../clients/go/budget.go), and is the
 | A refusal for overload has `Flotilla-Wait`, in milliseconds. The call waits 0.5 to 1.5 times that, doubling up to 2 s, and returns to the same leader, but for each third attempt, in case that is cut off | Call | Every 503 of 0.2 has `Retry-After`, also during a start, so that cannot mean overload. And a second is too long for a hiccup |
 | The budget is spent once, in each of four seconds on end, more calls were held up than one and a half times the held-up calls that were served | Client | A job of fixed size stops growing at once, and fixed workers are held up as often as they are served. Only an open stream of calls piles up |
 | While it is spent, overload holds a call for 3 s at most | Call | That bounds the backlog. A wait for a leader or a long transaction does not count, and a call that may have been applied goes on to find out |
+| A line for the write lock sheds only if it has grown in four different seconds, and the budget lapses after a minute | Line, client | Otherwise [fixed workers that give up keep it spent](../bugs/spent-budget-keeps-itself-spent.md) |
+| A call gives up on arrival if its line would take over 1.5 s | Line | When all waited their 3 s first, 50,000 to 90,000 were waiting at once. Now 6,000 to 25,000 are |
+| The Go client has 1,024 calls at the nodes, and four more reads and writes for each database | Client, database | Without it a burst of batches never healed. TypeScript has 20 for each client, and Python one for each thread |
 | While it is spent, a repeat after overload costs one of its database's successes, or else one goes each second | Database | Attempts fall to little more than one for each call, and a database that is well keeps its own repeats |
-| A database that has served nobody for 3 s gets a repeat every 0.1 s | Database | An outage cost three attempts a second for each waiting call. A failover is shorter, and so unchanged |
-| A body over 256 KiB is sent with `Expect: 100-continue` after a refusal, or while the budget is spent | Call | A refusal then costs no upload. Always sending it would cost every large call a round trip |
+| A database whose attempts have all failed for 3 s gets one at a time, with a second's patience for each, and repeats 0.1 s apart | Its reads; its other calls | Calls to a dead cell took all of a client's descriptors. A failover is shorter, and so unchanged. A full disk or a lock stops only the writes |
+| A body over 256 KiB is sent with `Expect: 100-continue` after a refusal, or while the budget is spent | Call | A refusal then costs no upload. Nor is it sent twice because its node is slow. Always asking would cost every large call a round trip |
 | A transaction has a pool of connections to itself from its `BEGIN` to its end | Transaction | In a common pool a waiting `BEGIN` takes the holder's connection. The budget never holds back a step or a `COMMIT` |
 
 ## Options that lost
@@ -36,8 +39,22 @@ These were reasoned through, and not built.
 ## What it costs
 
 - A program that starts calls faster than they are served for over four seconds now gets errors, where it got its answers late if the backlog cleared within a minute.
-- The budget is the client's. One database's flood or outage spends it, and another database's calls then also give up after 3 s of overload. They are not slowed.
+- The budget is the client's. One database's flood or outage spends it, and another database's calls then also give up after 3 s of overload. If it takes all of the Go client's common places, the others have four calls each at a time.
 - Calls that wait in `database/sql` for a pool that `SetMaxOpenConns` bounds are outside the budget.
 - A node of 0.2 marks no refusal, so only the lines and the pace for a database that is away apply to it.
+
+## The speed of small calls
+
+Old and new took turns call by call against one node, on busy CPUs. The medians of two runs, in µs:
+
+| Python | Before | After | Its CPU before | After |
+|---|---|---|---|---|
+| Read one row | 465, 491 | 382, 413 | 266, 268 | 184, 187 |
+| Write one row | 1,649, 1,590 | 1,481, 1,447 | 489, 518 | 351, 380 |
+| A batch of five | 2,026, 1,574 | 1,900, 1,437 | 593, 536 | 452, 408 |
+| A transaction of five | 5,387, 5,459 | 4,625, 4,612 | 2,170, 2,069 | 1,488, 1,483 |
+
+All of that comes from reading the usual head of an answer without `http.client`'s parser of mail. The budget by itself changed no time by more than 4%, either way, and in TypeScript by 2%.
+TypeScript's profile is flat: none of the client's own functions has 2% of it, so nothing was tried there.
 
 **Tests.** `drivers.TestTheBudgetOfAllClients` has the cases for all three clients, and `clients/go/budget_test.go` those that need a simulated clock.
