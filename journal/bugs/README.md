@@ -47,6 +47,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since 0.2.0**
 
+- [A call of the Go client could wait out its minute with no attempt under way](call-waits-out-its-timeout-after-a-dropped-attempt.md)
 - [One tenant's large rows had its neighbours' refused](intake-shuts-out-a-neighbour.md)
 - [On a busy core, a cold database read two pages in three singly](regions-turn-themselves-off.md)
 - [A node went on refusing writes after a checkpoint had freed its log](freed-log-still-refuses.md)
@@ -138,6 +139,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Replacing an archive cut the history from 90 days to 30](replacing-an-archive-forgets-its-keep.md)
 - [After a cell was rescued, a migration ran again on imported databases](rescue-of-a-cell-repeats-a-migration.md)
 - [A restore forgot that a token had missed a `foreign_keys = OFF`](restore-forgets-a-missed-off.md)
+- [Our clients' backlog kept a cluster overloaded long after a burst or an outage](retries-keep-an-overload-alive.md)
 - [A revert changed rows 11 s after its token was revoked](revert-outlives-its-token.md)
 - [A refused revert's advice did not work, or did harm](revert-that-first-never-helps.md)
 - [After a change of the secret, a recovery undid a revocation](revocation-after-a-new-secret-is-undone.md)
@@ -150,6 +152,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A service token listed others' deleted databases, and could have a node killed](service-token-reaches-what-was-written-for-admins.md)
 - [With the feed on, a database grew past its size limit without bound](size-limit-does-not-hold-with-the-feed.md)
 - [An `UPDATE` in a database of 4 MiB was a `reset`](small-commit-of-wide-rows-is-a-reset.md)
+- [After a short outage, fixed workers' transactions failed for good](spent-budget-keeps-itself-spent.md)
 - [The recipe for starting afresh named the wrong last file](starting-afresh-follows-the-wrong-flyway-file.md)
 - [The APIs without streams answered 400 for calls that had committed](stateless-list-commits-half-and-is-refused.md)
 - [Stock clients lost a setting, or changed what they were given, without an error](stock-clients-lose-a-setting-or-change-a-value.md)
@@ -159,6 +162,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [An erased database came back, if an undelete was downloading it](undelete-under-way-outlasts-an-erasure.md)
 - [An undo half ran under an unknown mark, or beside one of Prisma's comments](undo-half-without-a-known-word-runs.md)
 - [A restore took back writes that its undo could not bring back](undo-of-a-restore-fails-after-unseen-rot.md)
+- [A `BEGIN` that the node had undone was refused at each repeat, for a minute](undone-begin-is-refused-for-a-minute.md)
 - [A user's unique index on the mirror deleted other databases' rows](unique-index-deletes-mirrored-rows.md)
 - [On a full disk without a leader, elections could leave a gap in the backup](votes-use-up-a-full-log.md)
 - [After a burst of transactions, or an outage, none committed any more](waiting-begins-take-all-connections.md)

@@ -2,6 +2,7 @@
 
 Runs and checks, each with its commit and method. [docs/performance.md](../../docs/performance.md) has the figures that hold now.
 
+- [overloads-that-end.md](overloads-that-end.md): each kind of load in a burst, through an outage and as one tenant's flood.
 - [robbed-cores.md](robbed-cores.md): where month end's time goes when a quarter of each core is taken away.
 - [testers-of-0.3.md](testers-of-0.3.md): what the testers of 0.3 saw hold, and their leads.
 - [changed-tests-of-0.3.md](changed-tests-of-0.3.md): whether the tests that 0.3 has changed are as strict as before.
