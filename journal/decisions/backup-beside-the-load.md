@@ -34,13 +34,32 @@ But the reports were [wrong under this load](../bugs/busy-backup-seems-behind.md
 | Median p99 of a second with a pack; with a regrouping | 160; 194 | 128; 143 |
 | **Packs are spread** over up to 1.5 s, and begin sooner by as much. Switched every 20 s in one run | | |
 | Seconds of 144 with p99 above 150 ms; the 90th percentile of their p99s | 56; 330 | 45; 276 |
+| The same at 9,000/s on robbed cores, of about 150 seconds each | 3; 108 | 12; 126 |
+| **A regrouping goes 1.5 times as fast as packs come,** and not four. The second run also has other changes, and no key expires in it | | |
+| CPU meanwhile, %; for how long | 3.0 to 3.7; 60 s | 1.0; 135 s |
+| Median p99 of a second with it and no pack; with neither | 131; 89 | 84; 70 |
 | **A routine base goes at 4 MiB/s.** All were made to fall due together, at 15,000/s and 0.15 of the size; one run each | | |
 | CPU at the peak, % | 20 | 5 |
 | p99 of the worst 5 s, ms | 218 | 163 |
 
 The benchmark never needs a routine base, since its files grow half as fast as their changes. But a week after `backup start` all databases need one together.
 
-**A regrouping goes 1.5 times as fast as packs come,** where it went four times. It begins at three eighths of the spool instead of half, so the spool's peak is the same.
+A regrouping now begins at three eighths of the spool instead of half, so the spool's peak is about the same.
+
+**Spreading the packs is the least certain gain.** On robbed cores a pack is half as large, and none showed. Most slow seconds there lay in one turn, in which one node after another was saturated although backup took 3 to 7% of it. We did not find why.
+
+## The bars are not shown
+
+One run each, with the default lifetime of keys. Three nodes at these rates have the load of five at 30,000 and 15,000 a second. Neither ten minutes nor five nodes at full size were run.
+
+| | p50, ms | p99 | Refused | Lag: median, worst | Stolen |
+|---|---|---|---|---|---|
+| 18,000/s, before; 320 s, with keys expiring | 52 | 369 | 14,711 | 77 s, 331 | 0.3% |
+| 18,000/s, after; 400 s | 34 | 189 | 11,851 | 3.2 s, 5.0 | 0.3% |
+| 9,000/s beside a process that takes a quarter of each node's CPU in bursts of up to 8 ms; 330 s | 27 | 114, and 397 in the worst 10 s | 554 | 3.8 s, 5.5 | 0.2% |
+
+**What stands in the way is CPU.** At 18,000/s the nodes idle for 4 to 6%, and backup now takes 2%, or 3 while it regroups. The refusals came in three spells of 3 to 6 s, each at one node with no idle time.
+One began with a regrouping, one with a collection, and one with nothing that the profile shows. 40,000 a second was not tried.
 
 ## What it costs
 
