@@ -40,6 +40,8 @@ With 32 MiB the leaders still refused some that had waited at the intake. With c
 
 **A wrong guess** was that a body which takes over 100 ms to read has a slow client. Beside a process that took 40% of each CPU, the node itself was that slow with 30 MB, let in another each time, and postings took 6.7 s again.
 Now a body counts for as long as it keeps arriving, and one that has paused must be let in again.
+Beside that process, the slowest posting then took 2.5 s, and one of 6,500 was told that its leader was lost. **That much is left,** and is among the known issues.
+A body stops counting after a second for each 16 MiB, since it may be waiting for a lock. The likely cause is that such a node works off less than that, but it was not traced.
 
 **Tests.** `admission.TestANodeThatReadsSlowlyLetsInNoMoreForThat`, `admission.TestABurstOfUploadsIsWorkedOffAndAFloodRefusedAtOnce`, `admission.TestSlowUploadsKeepNobodyOut`, `admission.TestRefusalsAreHeldBackOnlyWhenTheyWouldTakeMuch`,
 `admission.TestASurplusBodyIsRefusedUnread`, `hrana.TestARefusalNeedsNoLongValue`, `database.TestALargeBodyStandsInTheLineOfBulkWorkBeforeItIsDecoded`.

@@ -28,7 +28,7 @@ At 22,000 batches a second a write cost 132 µs before and 131 after. Interactiv
 
 ## What did not help small calls
 
-Three secure nodes in memory held about 31,000 batches a second. The host stole under 1%. These are single runs, and the machine's speed drifts by a fifth.
+Three secure nodes in memory held about 31,000 batches a second. The host stole under 3%. These are single runs, and the machine's speed drifts by a fifth.
 
 | Thousands acknowledged a second | At 33,000 offered | At 66,000 |
 |---|---|---|
@@ -43,7 +43,7 @@ That was the wrong guess: a short queue makes turns small, and frees the clients
 | Beyond 2,000 refusals a second, a queue of 1 s | 89% | 71% |
 | A queue of 200 ms for all but a database that floods, and twice the calls when swamped | 104% | 93% |
 
-In seven more runs, at a steady 42,000 to 90,000 offered, the three did not differ beyond the noise: 25,700 to 33,600, 24,600 to 32,300 and 28,300 to 30,900. So none was kept.
+In ten more runs, at a steady 42,000 to 90,000 offered, the three did not differ beyond the noise: 25,700 to 33,600, 24,600 to 32,300 and 28,300 to 30,900. So none was kept.
 
 **The benchmark's refusals miss 150 ms:** their p99 is 1.1 s with every rule. Nearly all of that is a wait in the generator, whose connections are all taken. For it to have none, the node must answer everything that is offered.
 [A refusal costs](overload.md#what-a-refusal-costs) 25 µs or more, and a write 90. With 80% of the highest rate served, that leaves time to refuse 70% of it, so 1.5 times is the most that can meet both bars, and only if no refusal is forwarded.
