@@ -135,6 +135,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [speed.md](speed.md): where the whole system's time went, and what won it back.
 - [quiet-nodes.md](quiet-nodes.md): preparing the log, syncing by the budget, and short rounds with bursts.
 - [late-pace.md](late-pace.md): a pace that waits later and less, and a busy node that took itself for idle.
+- [cell-pace.md](cell-pace.md): a write's stages on robbed nodes, short rounds on a full one, and why the cell has no common pace.
 - [even-checkpoints.md](even-checkpoints.md): a share of the CPU for the work on files.
 - [sleeping-pages.md](sleeping-pages.md): a sleeping database keeps its hot pages, and the least that a start must read.
 - [cold-starts.md](cold-starts.md): the full rate meets sleeping databases, and the disk's limit on that.
