@@ -8,9 +8,13 @@ Status: fixed
 
 **Cause.** Messages and steps of transactions went before all other bodies, of any database. A short line refused everybody while one database's burst was still in it. And bodies that waited for a lock could take all the room.
 
-**Fix.** Databases take turns by bytes, and a step goes first only within its own. A body is judged by what would go before it, and not by the whole line. Against the others, one database counts for half of the room at most.
+**Fix.** Databases take turns by bytes, and a step goes first only within its own. A body is judged by what would go before it, and not by the whole line. The database that has over half of the room does not count against the others.
 With the tester's four loads, none of the neighbour's 80 writes was refused, and the slowest took 0.12 s.
 
-**Test.** `admission.TestOneDatabaseKeepsNoOtherWaiting`.
+The same tester broke the first form of that. Small bodies that waited for a lock kept passing its holder's step of 12 MiB, so four transactions of four were rolled back as idle.
+And the turns that a blocked database had missed counted as ahead of a neighbour, which had 74 of 157 rows refused. Now a database's bodies keep their order, its waiters do not count against a step, and missed turns are not ahead of anybody.
 
-**Cost.** Up to half as much again can be inside. Two databases whose large bodies all wait for locks can still hold up a third's for a second or two.
+**Tests.** `admission.TestOneDatabaseKeepsNoOtherWaiting`, `admission.TestBodiesBehindALockKeepOutNeitherItsHolderNorABusyNeighbour`.
+
+**Cost.** Up to twice as much can be inside. Two databases whose large bodies all wait for locks can still hold up a third's for a second or two.
+Over WebSocket, or in chunks, a step cannot be told from other bodies before it is read, and waits behind those of its database.

@@ -45,6 +45,17 @@ That was the wrong guess: a short queue makes turns small, and frees the clients
 
 In ten more runs, at a steady 42,000 to 90,000 offered, the three did not differ beyond the noise: 25,700 to 33,600, 24,600 to 32,300 and 28,300 to 30,900. So none was kept.
 
-**The benchmark's refusals miss 150 ms:** their p99 is 1.1 s with every rule. Nearly all of that is a wait in the generator, whose connections are all taken. For it to have none, the node must answer everything that is offered.
+The queue of 200 ms then ran against the rule as it is, in the order A, B, B, A. A process took a quarter of each node's CPU in bursts of up to 8 ms, and the nodes held about 18,000 a second.
+
+| | As it is | 200 ms |
+|---|---|---|
+| `overload`, at 27,000: acknowledged, of 18,000 | 105%, 112% | 117%, 97% |
+| p99 of its refusals, ms | 94, 137 | 116, 250 |
+| Refused in 7 s at 19,000, just beyond what holds | 435, 625 | 336, 342 |
+| `flood`: the others' p99, ms | 225, 165 | 119, 147 |
+
+It served no more, and once refused too late, so it stays out. But the others' p99 in a flood misses 150 ms without it, and was better with it both times. That is worth more runs.
+
+**At full speed the benchmark's refusals miss 150 ms:** their p99 is 1.1 s with every rule. Nearly all of that is a wait in the generator, whose connections are all taken. For it to have none, the node must answer everything that is offered.
 [A refusal costs](overload.md#what-a-refusal-costs) 25 µs or more, and a write 90. With 80% of the highest rate served, that leaves time to refuse 70% of it, so 1.5 times is the most that can meet both bars, and only if no refusal is forwarded.
 Beyond that the client must hold calls back, as [ours do](retry-budget.md).

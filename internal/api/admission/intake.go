@@ -55,13 +55,15 @@ type pass struct {
 
 func (in *intake) scaled(bytes int64) int64 { return int64(float64(bytes) * in.cpus) }
 
-func sizeOf(passes []*pass, counts func(*pass) bool) (sum int64) {
+// sizesOf sums some passes by their databases.
+func sizesOf(passes []*pass, counts func(*pass) bool) map[string]int64 {
+	sums := map[string]int64{}
 	for _, p := range passes {
 		if counts(p) {
-			sum += p.size
+			sums[p.database] += p.size
 		}
 	}
-	return sum
+	return sums
 }
 
 // queue gives a body its turn, so that databases share the intake by bytes. It comes after the others of its database,
@@ -104,7 +106,13 @@ func (p *pass) await() bool {
 }
 
 func (in *intake) hasRoom(p *pass) bool {
-	ahead := sizeOf(in.line, func(other *pass) bool { return other.turn <= p.turn })
+	var ahead int64
+	for database, size := range sizesOf(in.line, func(other *pass) bool { return other.turn <= p.turn }) {
+		if database != p.database { // which has missed its turns, if it waits for its own room
+			size = min(size, p.turn-in.clock)
+		}
+		ahead += size
+	}
 	switch {
 	case p.finishes || ahead == 0 || ahead+p.size <= in.scaled(shortLine):
 		return true
@@ -125,18 +133,26 @@ func (in *intake) unlock() {
 	}
 }
 
-// next returns the body whose turn it is, if that fits. One database cannot keep the others out, as by waiting for its
-// own lock: against them, it counts for half of the room at most.
+// next returns the body whose turn it is, if that fits. A database that has over half of the room may be waiting for
+// its own lock. So the fullest does not count against the others, nor do its waiters against its transaction's step.
 func (in *intake) next() (first *pass) {
 	if len(in.line) == 0 {
 		return nil
 	}
-	room, inside := in.scaled(maxInside), map[string]int64{}
-	for _, p := range in.inside {
-		inside[p.database] += p.size
-	}
+	heads := map[string]*pass{}
 	for _, p := range in.line {
-		if own := inside[p.database]; (own == 0 || own+p.size <= room) && (first == nil || p.turn < first.turn) {
+		if head := heads[p.database]; head == nil || p.finishes && !head.finishes {
+			heads[p.database] = p
+		}
+	}
+	room := in.scaled(maxInside)
+	inside := sizesOf(in.inside, func(p *pass) bool {
+		head := heads[p.database]
+		return p.finishes || head == nil || !head.finishes
+	})
+	for _, p := range in.line {
+		own := inside[p.database]
+		if heads[p.database] == p && (own == 0 || own+p.size <= room) && (first == nil || p.turn < first.turn) {
 			first = p
 		}
 	}
@@ -145,8 +161,8 @@ func (in *intake) next() (first *pass) {
 	}
 	var all, excused int64
 	for database, size := range inside {
-		if all += size; database != first.database {
-			excused = max(excused, size-room/2)
+		if all += size; database != first.database && size > room/2 {
+			excused = max(excused, size)
 		}
 	}
 	if all-excused+first.size > room {

@@ -202,3 +202,27 @@ func TestOneDatabaseKeepsNoOtherWaiting(t *testing.T) {
 		}
 	}
 }
+
+func TestBodiesBehindALockKeepOutNeitherItsHolderNorABusyNeighbour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := intake{cpus: 1}
+		var calls sync.WaitGroup
+		for range 100 {
+			calls.Go(func() { in.enter("a", 2<<20, false).arrived(2 << 20) })
+		}
+		for i := range 100 {
+			time.Sleep(50 * time.Millisecond)
+			database, began := "b", time.Now()
+			if i%10 == 0 {
+				database = "a"
+			}
+			pass := in.enter(database, 12<<20, database == "a")
+			if pass.leave(); pass == nil || time.Since(began) > 0 {
+				t.Errorf("one of %s was taken after %v: %v", database, time.Since(began), pass != nil)
+				break
+			}
+		}
+		calls.Wait()
+		time.Sleep(maxWait)
+	})
+}
