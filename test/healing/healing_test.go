@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	flotilla "github.com/flotilla-db/flotilla/clients/go"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
@@ -123,6 +124,10 @@ func awaitHealing(t *testing.T, tr *trial, usual []*stream) {
 		}
 		calls := slices.DeleteFunc(s.record(), func(r record) bool { return !r.ended.After(ended) })
 		slowest := slices.MaxFunc(calls, func(a, b record) int { return cmp.Compare(a.ended.Sub(a.began), b.ended.Sub(b.began)) })
-		t.Logf("%s have healed; the slowest took %v, on %s: %v", s.name, slowest.ended.Sub(slowest.began).Round(time.Millisecond), s.names[slowest.database], slowest.err)
+		took := slowest.ended.Sub(slowest.began).Round(time.Millisecond)
+		t.Logf("the slowest of the %s took %v, on %s: %v", s.name, took, s.names[slowest.database], slowest.err)
+		if took >= flotilla.DefaultTimeout {
+			t.Error("the backlog has ended only because its time ran out")
+		}
 	}
 }
