@@ -81,7 +81,7 @@ func TestTheClusterHeals(t *testing.T) {
 					s.holds = s.measure(time.Duration(size{500, 6000}.get()) * time.Millisecond)
 				}
 				t.Logf("%.1f %s a second hold", s.holds, s.name)
-				s.holds /= float64(len(mix.loads))
+				s.holds *= *scale / float64(len(mix.loads))
 				streams = append(streams, s)
 			}
 			for _, tb := range troubles {

@@ -22,6 +22,7 @@ import (
 var (
 	full      = flag.Bool("full", false, "run the troubles at full length, and judge them by the bars")
 	holds     = flag.Float64("holds", 0, "the calls a second that hold of each load, instead of measuring them")
+	scale     = flag.Float64("scale", 1, "a factor on what holds, since the loads of a mix cost more together than apart")
 	nodeFlags = flag.String("node-flags", "", "more flags for the nodes")
 )
 
