@@ -77,6 +77,8 @@ The regions gain less where the CPU is the limit. On three nodes of a crowded ma
 | `power-all`: from the first acknowledged write until every busy database had one | 13.4 s | 8.1 s |
 | `power-all`: refused | 19,993 | 3,259 |
 
+In the wide shape, on three small nodes in memory, one pair of runs showed no cost: 412 and 405 µs a write at 6,000 a second, and medians of 1.1 and 1.0 ms at 600. Transactions, reads and nodes of four CPUs were not timed.
+
 **Expiry** was not timed, since no phase sleeps for ten minutes. By arithmetic, five minutes of load leave a node 450,000 keys in 8,000 pages, and the first 22 keyed writes of each firm read them all.
 Now a full batch is followed by a pause of 2.4 s, or of 128 keys.
 
