@@ -62,11 +62,11 @@ type Config struct {
 
 // A Client serves the databases of one cluster. It is safe for concurrent use.
 type Client struct {
-	config Config
-	pools  *pools
-	nodes  *nodes
-	places chan struct{} // see line.go
-	budget budget
+	config        Config
+	pools         *pools
+	nodes         *nodes
+	places, spare chan struct{} // see line.go
+	budget        budget
 
 	mu   sync.Mutex
 	open map[string]*sql.DB
@@ -100,7 +100,10 @@ func NewClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{config: config, pools: pools, places: make(chan struct{}, commonPlaces), nodes: nodes, open: map[string]*sql.DB{}}, nil
+	return &Client{
+		places: make(chan struct{}, commonPlaces), spare: make(chan struct{}, sparePlaces),
+		config: config, pools: pools, nodes: nodes, open: map[string]*sql.DB{},
+	}, nil
 }
 
 // DB returns the handle of a database, the same one until that is closed. It makes no request.

@@ -17,6 +17,8 @@ const (
 	maxBegins = 4
 	// commonPlaces are those that all the other lines of a client share.
 	commonPlaces = 1024
+	// sparePlaces are left to lines of up to modestLine calls, when longer ones have taken those.
+	sparePlaces, modestLine = 256, 32
 )
 
 // The zero line is ready for use.
@@ -48,13 +50,17 @@ func (c *call) awaitPlace(ctx context.Context, timeout <-chan time.Time) *Error 
 	if c.takesLock() {
 		l, common, why = &c.lockers, nil, "too many transactions wait for the write lock"
 	}
+	var spare chan struct{}
+	if common != nil && l.placed.Load()+l.waiting.Load() < modestLine {
+		spare = c.client.spare
+	}
 	l.once.Do(func() { l.own = make(chan struct{}, maxBegins) })
 	take := func(of chan struct{}) *Error {
 		l.placed.Add(1)
 		c.place = place{l, of, time.Now()}
 		return nil
 	}
-	for _, of := range [...]chan struct{}{l.own, common} {
+	for _, of := range [...]chan struct{}{l.own, common, spare} {
 		select {
 		case of <- struct{}{}:
 			return take(of)
@@ -76,6 +82,8 @@ func (c *call) awaitPlace(ctx context.Context, timeout <-chan time.Time) *Error 
 		take(l.own)
 	case common <- struct{}{}:
 		take(common)
+	case spare <- struct{}{}:
+		take(spare)
 	case <-timeout:
 		return errTimeIsUp
 	case <-ctx.Done():

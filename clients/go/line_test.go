@@ -52,7 +52,7 @@ func TestOnlySoManyCallsWaitAtTheNodesAndEachDatabaseHasItsOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const calls, each = 5000, time.Second
 		l, db := connect(t, script(func(_ *link, r *http.Request, _ []byte, deliver func() []byte) (*http.Response, error) {
-			if strings.Contains(r.URL.Path, "/acme/") && r.Header.Get("Idempotency-Key") != "" {
+			if strings.Contains(r.URL.Path, "/acme") && r.Header.Get("Idempotency-Key") != "" {
 				time.Sleep(each)
 			}
 			return respond(200, deliver())
@@ -72,6 +72,13 @@ func TestOnlySoManyCallsWaitAtTheNodesAndEachDatabaseHasItsOwn(t *testing.T) {
 		check(t, db.Ping())
 		if check(t, insertInto(beside(t, db, "other"))()); time.Since(began) > 0 {
 			t.Errorf("a read and another database's write took %v", time.Since(began))
+		}
+		modest := beside(t, db, "acme-too")
+		for range modestLine {
+			all.Go(func() { _ = insertInto(modest)() })
+		}
+		if synctest.Wait(); l.attempts() != commonPlaces+maxBegins+2+modestLine {
+			t.Errorf("only %d of another database's slow calls were sent", l.attempts()-commonPlaces-maxBegins-2)
 		}
 		if all.Wait(); time.Since(began) != 5*each {
 			t.Errorf("all took %v", time.Since(began))

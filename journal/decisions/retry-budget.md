@@ -39,7 +39,7 @@ These were reasoned through, and not built.
 ## What it costs
 
 - A program that starts calls faster than they are served for over four seconds now gets errors, where it got its answers late if the backlog cleared within a minute.
-- The budget is the client's. One database's flood or outage spends it, and another database's calls then also give up after 3 s of overload. If it takes all of the Go client's common places, the others have four calls each at a time.
+- The budget is the client's. One database's flood or outage spends it, and another database's calls then also give up after 3 s of overload. If it takes all of the Go client's common places, the others have up to 32 calls each at a time, from 256 spare places. With only their own four, a tester's point read waited 7.5 s behind four reports.
 - Calls that wait in `database/sql` for a pool that `SetMaxOpenConns` bounds are outside the budget.
 - A node of 0.2 marks no refusal, so only the lines and the pace for a database that is away apply to it.
 
