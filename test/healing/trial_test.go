@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -59,6 +60,7 @@ func newTrial(t *testing.T, nodes, cpus int) *trial {
 	for i, n := range tr.Nodes {
 		if *full {
 			must(t, local.Pin(os.Getpid(), allCPUs[cpus:]))
+			runtime.GOMAXPROCS(len(allCPUs) - cpus)
 			m, err := machines.Add(n.Name)
 			must(t, err)
 			n.Launch = func(cmd *exec.Cmd) error { return m.Start(cmd, allCPUs[i%cpus:][:1]) }
