@@ -48,6 +48,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 **Fixed since 0.2.0**
 
 - [After a pause of 4 ms, a full node's rounds stayed long](lone-worker-keeps-the-turns.md)
+- [Heirs stayed cold on machines that never have CPU to spare](heirs-stay-cold-on-slow-machines.md)
 - [A call of the Go client could wait out its minute with no attempt under way](call-waits-out-its-timeout-after-a-dropped-attempt.md)
 - [One tenant's large rows had its neighbours' refused](intake-shuts-out-a-neighbour.md)
 - [On a busy core, a cold database read two pages in three singly](regions-turn-themselves-off.md)

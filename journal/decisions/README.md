@@ -44,6 +44,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [heirs.md](heirs.md): who succeeds a busy leader, and how soon.
 - [early-heirs.md](early-heirs.md): heirs that are warm from the first seconds of a load, and through a node's return.
 - [first-second.md](first-second.md): noticing a death, a silence or a starved node, refusing without a majority, and the order of a takeover.
+- [failover-on-short-cores.md](failover-on-short-cores.md): where a takeover's time goes when the cores are short.
 - [returning-under-load.md](returning-under-load.md): slow disks, long absences, empty nodes and overload at month end.
 - [refilling-at-peak.md](refilling-at-peak.md): a refill on cores that are short, and how long a node is spared.
 - [catching-up.md](catching-up.md): one pass over the log for all groups, refills, and leaders that go back by invitation.

@@ -44,3 +44,17 @@ A node that is short of CPU now hands calls to one that is being refilled. Befor
 | Level by spare CPU | Tried on the rented machines. A node spends what it is spared on shorter rounds, and looks as busy as before |
 | No leaders until it is level | The four others then have a quarter more calls for minutes, and it was they who refused |
 | Count it as refilling by the bytes that it lacks | The move of one large database would have its destination shed half of its calls |
+
+## With all of it
+
+| | MiB/s while large files came | Over all | Refused | Worst 10 s, ms |
+|---|---|---|---|---|
+| Small | 47 to 70 | 44 | 0 | 200 |
+| Full size, audited, 0.7% stolen (cb8af137) | 22 to 71 | 42, and level after 149 s | 0 | 254 |
+
+**The bar of 60 MiB/s is missed**, and full size has no run of the old build beside it. The receiver is now the limit. Up to 19 of its 24 slots were storing, and its disk's pace fell to 30%, after slices that took over 30 ms.
+Whether those waited for the disk or for the CPU was not found out. With under 160 replicas left it gets a whole share of the calls, and the last 30 s went at 15 to 27 MiB/s, one piece at a time for each of a few files.
+The shorter penalty was seen only in its test, and in one overloaded run, where a node's fell from 1.2 to 0.4 in 40 s.
+
+A refill of 16,000 small databases beside their first backup ran once with each build, on three nodes at 3,000 writes/s. Both runs were cut off before they were level, so they show no gain. Neither had the postings of 3 to 11 s that a tester saw with 24,000.
+The p99 of 5 s was up to 297 ms before, and up to 918 after, with tracing. That run was twice as slow before its fault too.
