@@ -58,3 +58,7 @@ func (p *pace) wait(ctx context.Context, bytes int64) {
 		}
 	}
 }
+
+func timeFor(size int64, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
+}

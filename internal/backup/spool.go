@@ -36,8 +36,8 @@ type Spool struct {
 	archive *Archive
 	node    string
 	SpoolDisk
-	// Each of these may be set, and then has its work go slowly for as long as it returns false.
-	PacksHurry, RegroupingHurries func() bool
+	// RegroupingHurries, if it is set, has a regrouping go slowly for as long as it returns false.
+	RegroupingHurries func() bool
 
 	seq uint64 // belongs to the caller of Add
 	// These belong to the caller of Upload.
@@ -55,11 +55,7 @@ func (a *Archive) Spool(node string, on SpoolDisk) *Spool {
 // Add makes the next pack. Unless it fails, it frees the runs.
 func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
 	p := s.nextPack(runs)
-	var size int64
-	for _, r := range runs {
-		size += r.Size
-	}
-	err := s.write(p, s.spread(s.archive.packing(p.Key(), p.sections, s.sealRuns(p, runs)), size))
+	err := s.write(p, s.archive.packing(p.Key(), p.sections, s.sealRuns(p, runs)))
 	if err != nil {
 		return p, err
 	}
@@ -126,7 +122,7 @@ func (s *Spool) uploadWhole(ctx context.Context, p *Pack) error {
 		return asRot(err)
 	}
 	defer f.Close()
-	all := s.spread(f.reader(0, p.Size), p.Size)
+	all := f.reader(0, p.Size)
 	_, err = putPack(ctx, s.archive, p.Key(), slices.Clone(p.sections), func(i int) (io.Reader, error) {
 		return s.archive.key.checked(p.sections[i].label(), io.LimitReader(all, p.sections[i].Size)), nil
 	})

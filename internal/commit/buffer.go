@@ -58,15 +58,12 @@ func (b *Buffer) Add(group uint64, name string, from Position, c Change) {
 	}
 }
 
-// Size returns how many bytes it holds.
-func (b *Buffer) Size() int64 {
+// HalfFull reports whether it waits to be emptied.
+func (b *Buffer) HalfFull() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.size
+	return b.size >= b.limit/2
 }
-
-// HalfFull reports whether it waits to be emptied.
-func (b *Buffer) HalfFull() bool { return b.Size() >= b.limit/2 }
 
 // Take empties the buffer. Each group's runs are in order.
 func (b *Buffer) Take() []*Run {

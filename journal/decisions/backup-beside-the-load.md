@@ -32,7 +32,7 @@ But the reports were [wrong under this load](../bugs/busy-backup-seems-behind.md
 | Garbage, MB/s; during a regrouping | 21; 34 to 43 | 13; 15 |
 | CPU for sending packs, %; more during a regrouping, in all | 0.7; 3.4 for 75 s | 0.4; 3.0 for 60 s |
 | Median p99 of a second with a pack; with a regrouping | 160; 194 | 128; 143 |
-| **Packs are spread** over up to 1.5 s, and begin sooner by as much. Switched every 20 s in one run | | |
+| **Not kept: packs are spread** over up to 1.5 s, and begin sooner by as much. Switched every 20 s in one run | | |
 | Seconds of 144 with p99 above 150 ms; the 90th percentile of their p99s | 56; 330 | 45; 276 |
 | The same at 9,000/s on robbed cores, of about 150 seconds each | 3; 108 | 12; 126 |
 | **A regrouping goes 1.5 times as fast as packs come,** and not four. The second run also has other changes, and no key expires in it | | |
@@ -46,7 +46,7 @@ The benchmark never needs a routine base, since its files grow half as fast as t
 
 A regrouping now begins at three eighths of the spool instead of half, so the spool's peak is about the same.
 
-**Spreading the packs is the least certain gain.** On robbed cores a pack is half as large, and none showed. Most slow seconds there lay in one turn, in which one node after another was saturated although backup took 3 to 7% of it. We did not find why.
+**Spreading the packs lost.** It was built in 6ef132ff, and removed after the runs below. A busy node then made up to two fifths more requests. On robbed cores a pack is half as large, and no gain showed. Most slow seconds there lay in one turn, in which one node after another was saturated although backup took 3 to 7% of it. We did not find why.
 
 ## The bars are not shown
 
@@ -63,7 +63,7 @@ One began with a regrouping, one with a collection, and one with nothing that th
 
 ## What it costs
 
-A node with over a megabyte of changes a second makes a pack every 3.5 to 4 s, where it made one every 5, and so up to two fifths more requests. A regrouping can keep a node from looking at the bucket's packs for four minutes.
+A regrouping can keep a node from looking at the bucket's packs for four minutes.
 Bases come a sixteenth sooner.
 
 ## Not done, and wrong guesses
@@ -71,4 +71,4 @@ Bases come a sixteenth sooner.
 - We suspected the page cache. At half the size nothing showed that. The spool and a directory's objects are now evicted all the same, which was not measured apart.
 - The one pass hardly cut a regrouping's CPU. Two thirds of that are the kernel's: reading the spool through the page cache, and writing the object.
 - Backup could share [the checkpoints' allowance](even-checkpoints.md). But that is 12%, more than such a node has to spare, and it knows no deadline.
-- Only a directory was measured. S3 adds MD5 and TLS for every byte, at the same even pace but for the sending of each part of 8 MiB.
+- Only a directory was measured. S3 adds MD5 and TLS for every byte.

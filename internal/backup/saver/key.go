@@ -53,7 +53,7 @@ func (s *opener) open(a *backup.Archive) {
 		return
 	}
 	s.archive, s.spool = a, a.Spool(s.o.Node, s.o.Spool)
-	s.spool.PacksHurry, s.spool.RegroupingHurries = s.packsHurry, s.regroupingHurries
+	s.spool.RegroupingHurries = s.regroupingHurries
 	if err := s.spool.KeepKey(a.SealedKey(s.o.Secret)); err != nil {
 		s.o.Log.Warn("cannot keep the backup's key, so a restart while its store is away would leave a gap", "error", err)
 	}

@@ -161,7 +161,7 @@ func (s *Saver) hurry() {
 		s.urged.since = time.Now()
 	}
 	if s.urged.lastAt = time.Now(); len(s.queue) == 0 {
-		s.packAtOnce()
+		s.packNow.ring()
 	}
 	if min(time.Since(s.urged.since), time.Since(s.chores[readingKey].began)) > retryAfter {
 		s.checkKeyNow.ring()

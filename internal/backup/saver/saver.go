@@ -17,7 +17,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -159,8 +158,6 @@ type Saver struct {
 	opened   chan struct{}
 
 	packNow, checkKeyNow, tidyNow, remainsNow, takeBackNow bell
-	// awaitedAt is that of the last call of packAtOnce.
-	awaitedAt atomic.Pointer[time.Time]
 
 	largeMend turn       // admits one at a time
 	scanning  sync.Mutex // orders scans, so that none replaces a later one
@@ -265,7 +262,9 @@ func (s *Saver) Run(ctx context.Context) {
 	for range baseWriters {
 		go s.work(ctx, bases)
 	}
-	s.keepPacking(ctx)
+	for s.pack(); s.packNow.wait(ctx, packEvery); {
+		s.pack()
+	}
 	s.pack()
 	last, cancel := context.WithTimeout(lasting, lastPackTime)
 	defer cancel()

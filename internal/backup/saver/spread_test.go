@@ -6,23 +6,15 @@ import (
 	"time"
 )
 
-// A slicer notes when each slice of the spool's work begins.
-type slicer chan time.Time
-
-func (s slicer) Occupy(work func() error) error {
-	s <- time.Now()
-	return work()
-}
-
 // busyWorld has one node with a large spool.
-func busyWorld(t *testing.T) (*world, *node, slicer) {
-	w, slices := newWorld(t, 0, 1, 1), make(slicer, 10_000)
+func busyWorld(t *testing.T) (*world, *node) {
+	w := newWorld(t, 0, 1, 1)
 	n := w.nodes[0]
 	must(t, n.Flush(t.Context()))
 	time.Sleep(2 * packEvery)
 	synctest.Wait()
-	n.update(func() { n.o.SpoolLimit, n.Saver.spool.Pacer = 1<<30, slices })
-	return w, n, slices
+	n.update(func() { n.o.SpoolLimit = 1 << 30 })
+	return w, n
 }
 
 // writeBusily adds 2 MB a second.
@@ -30,50 +22,6 @@ func (w *world) writeBusily(length time.Duration, each func()) {
 	for began := time.Now(); time.Since(began) < length; time.Sleep(48 * time.Millisecond) {
 		w.write(w.groups[0], 100_000)
 		each()
-	}
-}
-
-func TestABusyNodesPacksAreSpreadAndNoLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, n, slices := busyWorld(t)
-		w.set(func() { w.stuck = true }) // or each base would hurry a pack
-		var lag time.Duration
-		began := time.Now()
-		w.writeBusily(4*packEvery, func() {
-			n.Saver.mu.Lock()
-			defer n.Saver.mu.Unlock()
-			lag = max(lag, min(time.Since(began), time.Since(n.databases[1].fileSavedAt)))
-		})
-		if lag > packEvery+100*time.Millisecond {
-			t.Errorf("the lag has reached %v", lag)
-		}
-		together := map[int64]int{}
-		for len(slices) > 0 {
-			together[(<-slices).UnixMilli()/100]++
-		}
-		if len(together) == 0 {
-			t.Fatal("it has made no pack")
-		}
-		for _, count := range together {
-			if count > 8 {
-				t.Fatalf("%d slices came within a tenth of a second", count)
-			}
-		}
-	})
-}
-
-func TestNoPackIsSpreadThatSomebodyWaitsFor(t *testing.T) {
-	for _, after := range []time.Duration{time.Second, earliestPack + packEvery/20, packEvery - packEvery/10} {
-		synctest.Test(t, func(t *testing.T) {
-			w, n, _ := busyWorld(t)
-			w.set(func() { w.stuck = true })
-			w.writeBusily(after, func() {})
-			go n.Flush(t.Context())
-			time.Sleep(50 * time.Millisecond)
-			if saved, written := n.LastSaved(1)[1], w.groups[0].at.Index; saved != written {
-				t.Errorf("after %v of writes it has saved %d of %d", after, saved, written)
-			}
-		})
 	}
 }
 
@@ -89,7 +37,7 @@ func TestAWeeklyBaseGoesSlowlyUnlessSomethingWaits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				w, n, _ := busyWorld(t)
+				w, n := busyWorld(t)
 				w.writeAt(w.groups[0], []byte{1}, size)
 				time.Sleep(2 * packEvery)
 				n.update(func() { n.databases[1].baseAt = time.Now().Add(time.Hour - oldestChange) })
@@ -111,12 +59,12 @@ func TestAWeeklyBaseGoesSlowlyUnlessSomethingWaits(t *testing.T) {
 func TestARegroupingGoesSlowlyUnlessSomethingWaits(t *testing.T) {
 	took := func(meanwhile func(*node)) (length time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
-			w, n, _ := busyWorld(t)
+			w, n := busyWorld(t)
 			w.set(func() { w.stuck = true })
-			const limit = 100 << 20
+			const limit = 200 << 20 // twenty packs, so that none by itself makes it hurry
 			n.update(func() { n.o.SpoolLimit = limit })
 			var began time.Time
-			w.writeBusily(40*time.Second, func() {
+			w.writeBusily(80*time.Second, func() {
 				n.Saver.mu.Lock()
 				runs, taken := n.chores[regrouping].runsFor(), n.spooled.onDisk
 				n.Saver.mu.Unlock()

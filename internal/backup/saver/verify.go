@@ -85,7 +85,7 @@ func (s *Saver) Secure(ctx context.Context, group uint64) error {
 		var saved bool
 		var known loss
 		s.update(d.wantPlan)
-		s.packAtOnce()
+		s.packNow.ring()
 		waiting, cancel := context.WithTimeout(ctx, giveUpAfter)
 		s.await(waiting, func() bool {
 			saved, known = d.base == soundBase && d.plan.wantedAt.IsZero() && d.has(present.now.Point), d.lost

@@ -60,7 +60,7 @@ func (s *Saver) Save(ctx context.Context, group uint64, upTo time.Time) (saved S
 		}
 		saved.Enough = !saved.Time.Before(upTo) && (whole || !upTo.IsZero() && d.has(d.inherited))
 		if !saved.Enough && !hurried {
-			s.packAtOnce()
+			s.packNow.ring()
 			hurried = true
 		}
 		return saved.Enough || whole || s.databases[group] != d || !s.mayWrite()
@@ -89,7 +89,7 @@ func (s *Saver) sight(group uint64) (d *database, now database) {
 // It knows nothing of those that were dropped.
 func (s *Saver) Flush(ctx context.Context) error {
 	asked := time.Now()
-	s.packAtOnce()
+	s.packNow.ring()
 	var packed time.Time // when the first pack was begun that is late enough
 	var flushed bool
 	s.await(ctx, func() bool {
@@ -112,7 +112,7 @@ func (s *Saver) Vacate(ctx context.Context) error {
 		return nil
 	}
 	asked, empty := time.Now(), false
-	s.packAtOnce()
+	s.packNow.ring()
 	if s.await(ctx, func() bool {
 		empty = len(s.queue) == 0 && s.leftover == 0
 		return s.packedAt.After(asked)
