@@ -36,6 +36,9 @@ Three nodes of one CPU had 100 postings a second, beside 40 calls of 30 MB a sec
 | p99 of a refusal | 1.25 s | 54 ms |
 | Normal after | 4 s | 4 s |
 
+Later forms had 117% and 41 ms, and the last one **62% and 557 ms**, both taking 29 to hold. Minutes after that run the test found only 14.4 to hold, and against those had 145% and 83 ms.
+Rows took twice as long then even before the burst. Other work shared the disk, which is the likely cause, but the two forms were not run alternately.
+
 With 32 MiB the leaders still refused some that had waited at the intake. With clients that have no budget and 32 MiB, 72% were served, and their backlog fell steadily afterwards.
 
 **A wrong guess** was that a body which takes over 100 ms to read has a slow client. Beside a process that took 40% of each CPU, the node itself was that slow with 30 MB, let in another each time, and postings took 6.7 s again.
