@@ -4,6 +4,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 
 - [overloads-that-end.md](overloads-that-end.md): each kind of load in a burst, through an outage and as one tenant's flood.
 - [robbed-cores.md](robbed-cores.md): where month end's time goes when a quarter of each core is taken away.
+- [five-machines-of-0.3.md](five-machines-of-0.3.md): a sudden start, a kill and a refill on five rented machines, after that work.
 - [testers-of-0.3.md](testers-of-0.3.md): what the testers of 0.3 saw hold, and their leads.
 - [changed-tests-of-0.3.md](changed-tests-of-0.3.md): whether the tests that 0.3 has changed are as strict as before.
 - [server-leads.md](server-leads.md): leads in the server that nobody has followed.
