@@ -717,6 +717,7 @@ type cachedFile struct {
 	disk.File
 	cached     blockSet
 	operations int
+	copied     int // bytes
 }
 
 func (f *cachedFile) Prefetch(off, length int64) {
@@ -729,6 +730,7 @@ func (f *cachedFile) Prefetch(off, length int64) {
 
 func (f *cachedFile) ReadAt(p []byte, off int64) (int, error) {
 	f.Prefetch(off, int64(len(p)))
+	f.copied += len(p)
 	return f.File.ReadAt(p, off)
 }
 
@@ -757,6 +759,17 @@ func TestABusyFileIsFetchedByRegionsOnce(t *testing.T) {
 	}
 	if data.operations > busyMisses+regions {
 		t.Errorf("%d regions have taken %d operations", regions, data.operations)
+	}
+	if data.copied > 3*len(file)+busyMisses*blockSize { // each region from the cache and from the disk, and each block by itself
+		t.Errorf("it has read %d bytes of a file of %d", data.copied, len(file))
+	}
+}
+
+func TestAFileThatWasBusyIsFetchedByRegionsFromItsFirstRead(t *testing.T) {
+	for hot, want := range map[int]bool{busyBlocks - 1: false, busyBlocks: true} {
+		if f := (source{guesses: firstGuesses(&manifest{hot: make([]uint32, hot)})}); f.wantsRegion(0) != want {
+			t.Errorf("with %d hot blocks it is: %v", hot, !want)
+		}
 	}
 }
 

@@ -47,3 +47,30 @@ Each line that left the README's known issues belongs to a row above. Of those t
 | A table that is only named like a part of a full-text index was asserted to be writable | That guard was narrowed so that old dumps load. The case is now an expected failure, and listed |
 
 No new test has a fixed port, or a seed from the clock.
+
+## The work on overload and speed
+
+Another model, which wrote none of it, read the tests from 26ee1cc3 to d1033cdf.
+
+| Change | Verdict |
+|---|---|
+| `TestABusyFileIsFetchedByRegionsOnce` reads through a head | **Was weaker, and is mended.** It passed when a region was fetched again for every block |
+| `TestARegroupingIsSpreadButOutrunsNewPacks` reads each part once | **Was weaker, and is mended.** It covered only the hurried pace, which is no longer the usual one. At leisure a regrouping may take four minutes, where the bound was 90 s |
+| `TestARegroupingGoesSlowlyUnlessSomethingWaits` has twice the spool | The old fixture was wrong for the comparison: with ten packs the spool itself makes it hurry (10 s against 8). **Its bound on so small a spool was lost, and is back** |
+| The tests of waiting for the disk moved to `signs_test.go` | One had gained a second of slack, and is exact again |
+| The test of a database's share went with its function | `TestAdmit` has the same table, on both sides of each limit |
+| A crowded leader is sent only the steps of open transactions; a full disk is not skipped in CI | Stricter |
+| `TestANodeGivenByAnotherNameIsOutlivedForANewDatabase` waits for a condition | As strict, and no longer counts on 100 reads |
+| The tests of rations, the drivers' interpreters, new names and signatures | As strict |
+
+**Fixes undone.** Of 45 parts of fixes that were undone one at a time, the tests nearest to them caught 34. Each of the other 11 now has a test that fails without it:
+
+- Scheduler: admission is told that the node is settling, and a long round of short turns keeps its goroutine.
+- Intake: databases take turns, and a body that has lost its place waits for another.
+- Pages: a region is fetched once, and from the first read of a file that was busy. A leader rehearses before it sleeps.
+- Log: a pass reads ahead of its supplier's checkpoints, and writes are taken as soon as a full log is freed.
+- Backup: a missing base hurries a routine one, and a filling spool a regrouping.
+
+**Chance.** `test/healing` passed once on eight CPUs that it shared with other builds and tests. Its slowest call took 14 s, of the 60 allowed.
+It needs three calls as proof, and at the rate that it had measured those came 7 s apart. So its patience now adds the time that they take to come.
+`TestTheBudgetOfAllClients` passed twice there. **It still counts on** a client's not being stopped for seconds, since the budget goes by the real clock.

@@ -80,7 +80,9 @@ func TestTheClusterHeals(t *testing.T) {
 					s.measure(time.Duration(size{0, 2}.get()) * time.Second) // which opens connections and databases
 					s.holds = s.measure(time.Duration(size{500, 6000}.get()) * time.Millisecond)
 				}
-				t.Logf("%.1f %s a second hold", s.holds, s.name)
+				if t.Logf("%.1f %s a second hold", s.holds, s.name); s.holds == 0 {
+					t.FailNow()
+				}
 				s.holds *= *scale / float64(len(mix.loads))
 				streams = append(streams, s)
 			}
@@ -117,8 +119,13 @@ func (tb trouble) run(t *testing.T, tr *trial, streams []*stream) {
 func awaitHealing(t *testing.T, tr *trial, usual []*stream) {
 	ended := time.Now()
 	for _, s := range usual {
+		// If what holds was measured in a slow moment, even those few calls are long in coming.
+		patience := harness.Patience
+		if s.holds > 0 {
+			patience += time.Duration((fewest + 1) / (usualShare() * s.holds) * float64(time.Second))
+		}
 		for err := s.hasHealed(ended); err != nil; err = s.hasHealed(ended) {
-			if time.Sleep(200 * time.Millisecond); time.Since(ended) > harness.Patience || tr.Crashed() {
+			if time.Sleep(200 * time.Millisecond); time.Since(ended) > patience || tr.Crashed() {
 				t.Fatalf("the cluster has not healed: %v", err)
 			}
 		}

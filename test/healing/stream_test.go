@@ -94,6 +94,9 @@ func (s *stream) offer(rate float64, databases int) (stop func()) {
 	}
 }
 
+// fewest calls show that a stream has healed.
+const fewest = 3
+
 // hasHealed returns nil once the calls that began before a time have ended, and 99% of a later second's have succeeded.
 func (s *stream) hasHealed(since time.Time) error {
 	calls := s.record()
@@ -103,7 +106,6 @@ func (s *stream) hasHealed(since time.Time) error {
 		}
 		calls = calls[:waiting]
 	}
-	const fewest = 3
 	last := calls[max(0, len(calls)-fewest):]
 	if len(last) < fewest {
 		return fmt.Errorf("too few %s have ended", s.name)

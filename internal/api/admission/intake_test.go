@@ -77,6 +77,19 @@ func TestABurstOfUploadsIsWorkedOffAndAFloodRefusedAtOnce(t *testing.T) {
 	})
 }
 
+func TestAnUploadGoesAheadOfMostOfOtherDatabasesBursts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant()
+		for i := range 60 {
+			p.calls.Go(func() { p.call(fmt.Sprint(i%6), false) })
+		}
+		if synctest.Wait(); !p.call("quiet", false) || p.served.Load() > 15 {
+			t.Errorf("it was refused, or %d were served by then", p.served.Load())
+		}
+		p.calls.Wait()
+	})
+}
+
 func TestSlowUploadsKeepNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in := intake{cpus: 1}
@@ -169,6 +182,22 @@ func TestANodeThatReadsSlowlyLetsInNoMoreForThat(t *testing.T) {
 		}
 		if calls.Wait(); c.most.Load() > 1 {
 			t.Errorf("%d were read at once", c.most.Load())
+		}
+	})
+}
+
+func TestABodyThatHasLostItsPlaceWaitsForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := intake{cpus: 1}
+		slow := in.enter("a", maxInside, false)
+		time.Sleep(2 * readTime)
+		next := in.enter("b", upload, false)
+		next.arrived(upload)
+		time.AfterFunc(workTime/2, next.leave)
+		began := time.Now()
+		slow.renew(maxInside, readTime)
+		if slow.leave(); time.Since(began) != workTime/2 {
+			t.Errorf("it went on after %v", time.Since(began))
 		}
 	})
 }

@@ -56,15 +56,38 @@ func TestAWeeklyBaseGoesSlowlyUnlessSomethingWaits(t *testing.T) {
 	}
 }
 
+func TestWhatElseHurriesABaseOrARegrouping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 2)
+		n := w.nodes[0]
+		time.Sleep(2 * packEvery)
+		synctest.Wait()
+		if n.baseHurries(n.databases[1]) {
+			t.Error("a base hurries for nothing")
+		}
+		w.set(func() { w.stuck = true })
+		n.update(func() { n.databases[2].base = noBase })
+		if n.scan(); !n.baseHurries(n.databases[1]) {
+			t.Error("a database that has no base waits for another's routine one")
+		}
+		w.set(func() { w.stuck = false })
+	})
+	for taken, want := range map[int64]bool{60: false, 70: true} {
+		s := &Saver{regrouping: regroupState{atLeisure: true}, spoolLimit: 100, spooled: amount{onDisk: taken}}
+		if s.regroupingHurries() != want {
+			t.Errorf("with %d%% of the spool taken, a regrouping hurries: %v", taken, !want)
+		}
+	}
+}
+
 func TestARegroupingGoesSlowlyUnlessSomethingWaits(t *testing.T) {
-	took := func(meanwhile func(*node)) (length time.Duration) {
+	took := func(limit int64, meanwhile func(*node)) (length time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
 			w, n := busyWorld(t)
 			w.set(func() { w.stuck = true })
-			const limit = 200 << 20 // twenty packs, so that none by itself makes it hurry
 			n.update(func() { n.o.SpoolLimit = limit })
 			var began time.Time
-			w.writeBusily(80*time.Second, func() {
+			w.writeBusily(time.Duration(limit>>20)*400*time.Millisecond, func() {
 				n.Saver.mu.Lock()
 				runs, taken := n.chores[regrouping].runsFor(), n.spooled.onDisk
 				n.Saver.mu.Unlock()
@@ -81,7 +104,11 @@ func TestARegroupingGoesSlowlyUnlessSomethingWaits(t *testing.T) {
 		})
 		return length
 	}
-	if slow, hurried := took(func(*node) {}), took((*node).Tidy); hurried == 0 || slow < hurried*4/3 {
+	if took(100<<20, func(*node) {}) == 0 {
+		t.Error("in a spool of ten packs it has not ended")
+	}
+	const limit = 200 << 20 // twenty packs, so that none by itself makes it hurry
+	if slow, hurried := took(limit, func(*node) {}), took(limit, (*node).Tidy); hurried == 0 || slow < hurried*4/3 {
 		t.Errorf("it took %v, and %v after an erasure", slow, hurried)
 	}
 }

@@ -165,6 +165,48 @@ func TestALoneWorkerOnItsOwnGoroutineGivesTheTurnsBackToTheRounds(t *testing.T) 
 	n.Close()
 }
 
+// A watchedRunner has the watch on the rounds look after each turn.
+type watchedRunner struct{ runner }
+
+func (r watchedRunner) TakeTurn(database int) {
+	r.runner.TakeTurn(database)
+	r.options.Lock.Unlock()
+	defer r.options.Lock.Lock()
+	r.watchInline()
+}
+
+type resumedHost struct {
+	idleHost
+	resumes *int
+}
+
+func (h resumedHost) Resume() { *h.resumes++ }
+
+func TestALongRoundOfShortTurnsKeepsItsGoroutine(t *testing.T) {
+	t.Parallel()
+	var turns, resumes int
+	n := newNode(resumedHost{resumes: &resumes})
+	n.options.NewRunner = func(w *Worker) Runner[int] { return watchedRunner{runner{n, w, &turns}} }
+	n.options.Go = func(work func()) { go work() }
+	n.options.Lock.Lock()
+	for i := range n.slots {
+		n.Schedule(&n.slots[i], 0)
+	}
+	n.WakeWorkers()
+	n.options.Lock.Unlock()
+	<-n.workers.idle
+	n.options.Lock.Lock()
+	n.now, turns = time.Second, 0
+	n.options.Lock.Unlock()
+	n.RunRound()
+	n.options.Lock.Lock()
+	defer n.options.Lock.Unlock()
+	if took := n.now - time.Second; took < longestInlineTime || took > longestInlineTime+inlineTime || resumes > 0 {
+		t.Errorf("it has taken %d turns in %v, and left its goroutine %d times", turns, took, resumes)
+	}
+	n.Close()
+}
+
 func TestBulkWorkIsNotStarved(t *testing.T) {
 	t.Parallel()
 	var q readyLines[int, call]

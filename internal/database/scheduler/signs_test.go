@@ -30,8 +30,8 @@ func TestAColdStartIsWaitedOutAndASlowDiskIsNot(t *testing.T) {
 	if q.refuses(diskCost(time.Hour), now, 0) || q.refuses(warm, now, 1000) {
 		t.Error("a first call is refused, or those of a database that is in memory")
 	}
-	if q.refuses(cold, now+diskMemory+time.Second, 1000) {
-		t.Error("the grace does not come back")
+	if q.refuses(cold, now+100*time.Millisecond+diskMemory, 1000) {
+		t.Error("the grace does not come back, counted from the end of that turn")
 	}
 }
 
@@ -107,5 +107,18 @@ func TestDatabasesThatKeepOpeningAreNoEndlessStart(t *testing.T) {
 	}
 	if l.settling(time.Minute) {
 		t.Error("the node is still settling")
+	}
+}
+
+func TestAdmissionIsToldOfAStartAndThenOfAShortage(t *testing.T) {
+	n := newNode(idleHost{})
+	for range 400 {
+		n.lateness.noteLeadership(0)
+	}
+	for now, want := range map[time.Duration]overload.Node{warmUpTime / 2: {Settling: true}, 2 * warmUpTime: {ShortOfCPU: true}} {
+		var got overload.Node
+		if n.Signs(&got, new(overload.Database), nil, now); got != want {
+			t.Errorf("after %v: %+v", now, got)
+		}
 	}
 }

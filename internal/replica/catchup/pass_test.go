@@ -67,6 +67,13 @@ func TestAllGroupsCatchUpInOnePass(t *testing.T) {
 	}
 }
 
+func TestAPassReadsAheadOfItsSuppliersCheckpoints(t *testing.T) {
+	k := missMixed(t, 40)
+	if k.catchUp(); k.filePieces > 0 || k.from.Supplied*missedGroups < k.logPieces {
+		t.Errorf("%d reads did, for %d pieces of the log and %d of files", k.from.Supplied, k.logPieces, k.filePieces)
+	}
+}
+
 func TestAVolleyDoesNotWaitLongForAStraggler(t *testing.T) {
 	k := missMixed(t, 40)
 	lost := false

@@ -93,3 +93,25 @@ func TestADiskThatKeepsUpRefusesNothing(t *testing.T) {
 		t.Errorf("%.2f of the writes were taken", least)
 	}
 }
+
+func TestWritesAreTakenAsSoonAsACheckpointHasFreedAFullLog(t *testing.T) {
+	s := &slowScene{scene: newScene(t), jobTime: time.Hour}
+	for s.Files.Admits() > 0 {
+		s.r.Commit(s.h.Write(block))
+		s.Log.Write(true)
+		s.offer(0, loop.Tick)
+	}
+	for _, held := range s.held {
+		held.Settle()
+	}
+	base := s.r.Log().Base()
+	s.Until("a checkpoint has ended", func() bool { return s.r.Log().Base() > base })
+	for range 4 { // rounds within that tick
+		s.Files.Run(false)
+		s.Log.Write(true)
+		s.Loop.Env.Settle()
+	}
+	if s.Files.Admits() == 0 {
+		t.Errorf("all are still refused, with %+v", s.Files.Stores())
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
 	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
@@ -70,4 +71,18 @@ func TestSleepersGiveWayBeforeMemoryIsShort(t *testing.T) {
 	account.Book(0)
 	s.r.Commit(s.h.Write(filestest.Chunk))
 	s.wantLevel()
+}
+
+func TestALeaderRehearsesBeforeItFallsAsleep(t *testing.T) {
+	s, rehearsals := sleepingHeir(t)
+	s.r.Acts = files.Leader
+	head := s.r.File().Head()
+	_, err := head.ReadAt(make([]byte, hotBytes), 0)
+	s.Check(err)
+	s.Round()
+	head.Close()
+	*rehearsals = 0
+	if s.Run(time.Hour); len(s.Files.Dirty()) > 0 || !s.standing() || *rehearsals == 0 {
+		t.Errorf("after %d rehearsals it stands by: %v, as %v", *rehearsals, s.standing(), s.r.File())
+	}
 }

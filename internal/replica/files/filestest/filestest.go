@@ -48,8 +48,8 @@ type Node struct {
 	Busy bool
 	// LogDamage is what the files have reported of the log.
 	LogDamage error
-	// Occupied counts the slices of work that have waited their turn among the checkpoints.
-	Occupied int
+	// Occupied counts the slices of work that have waited their turn among the checkpoints, and Supplied those that have gone ahead.
+	Occupied, Supplied int
 }
 
 type pacer struct {
@@ -60,6 +60,11 @@ type pacer struct {
 func (p pacer) Occupy(work func() error) error {
 	p.n.Occupied++
 	return work()
+}
+
+func (p pacer) Supply(read func() error) error {
+	p.n.Supplied++
+	return read()
 }
 
 // around is all that is around the node's parts.
