@@ -164,6 +164,25 @@ func TestASilentCellIsSoonShown(t *testing.T) {
 	}
 }
 
+func TestAScrapeHardlyWaitsWhileItHasARecentVerdict(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 18, func(w *world) {
+		w.settle()
+		top, metrics := w.topology(), prometheus.NewRegistry()
+		metrics.MustRegister(w.running(w.byName[top.Root.Nodes[0]]).node.Metrics())
+		level(t, metrics)
+		others := slices.DeleteFunc(top.Cells(), func(cell int) bool { return cell == top.Root.Cell })
+		w.cut(1, w.cell(others[0])...)
+		for range 4 {
+			time.Sleep(time.Second)
+			began := time.Now()
+			if got := level(t, metrics); got < 0 || time.Since(began) > time.Second/2 {
+				t.Errorf("a scrape took %v, and has the level %d", time.Since(began), got)
+			}
+		}
+	})
+}
+
 func TestARememberedDeletionRevokesNoTokenOfTheNextDatabase(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 7, func(w *world) {

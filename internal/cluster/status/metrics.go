@@ -18,7 +18,7 @@ const (
 	// that is busyVerdictFresh: during a failover each verdict lists every database, on CPUs that clients need.
 	verdictFresh, busyVerdictFresh = 2 * time.Second, 7 * time.Second
 	// A scrape waits verdictWait for a new one, or longestWait if the last is no longer recent.
-	verdictWait, longestWait = time.Second, 3 * time.Second
+	verdictWait, longestWait = 250 * time.Millisecond, 3 * time.Second
 	// How long a verdict is recent, from when it was asked for. Trouble makes verdicts slow.
 	healthLasts, troubleLasts = 10 * time.Second, 45 * time.Second
 	// longestScrapeGap is how long after a scrape another is expected.
