@@ -166,7 +166,7 @@ func (t *tenant) hasCalls() bool { return t.queue.Len()+t.waiting.len() > 0 }
 func (t *tenant) endTurn(turn scheduler.Turn) {
 	m := t.m
 	t.inTransaction, t.shownTxn, t.awaitsGrant = t.txn != nil, t.txn, t.asking && t.hasCalls()
-	t.slot.Bulk, t.meter.hadTurn = t.bulk.yielding(), t.meter.hadTurn || turn.Calls > 0
+	t.slot.Bulk, t.slot.InTransaction, t.meter.hadTurn = t.bulk.yielding(), t.inTransaction, t.meter.hadTurn || turn.Calls > 0
 	more := t.leadership != nil && (t.headState != headSound || t.hasRunnable())
 	again := m.scheduler.EndTurn(turn, &t.slot, &t.queue, more)
 	if m.tenants[t.group] != t {

@@ -220,6 +220,33 @@ func TestBulkWorkIsNotStarved(t *testing.T) {
 	}
 }
 
+func TestATransactionGoesAheadOfALongLineForAFewTurns(t *testing.T) {
+	t.Parallel()
+	for lag, want := range map[time.Duration][]int{
+		longLag / 2: {1, 2, 0, 0, 0, 0, 0, 0},
+		time.Second: {0, 0, 0, 0, 1, 2, 0, 0},
+	} {
+		n := newNode(idleHost{})
+		n.send(1, false)
+		n.send(2, false)
+		n.now, n.slots[0].InTransaction = lag, true
+		n.send(0, false)
+		var ran []int
+		for range want {
+			var queue Queue[call]
+			slot := n.ready.pop(n.now)
+			turn := n.BeginTurn(&Worker{thread: new(Thread)}, slot, &queue)
+			if ran = append(ran, slot.Database); n.ready.lag(n.now) == time.Second && !n.lateness.overloaded(n.now) {
+				t.Errorf("the turns %v have hidden the shortage", ran)
+			}
+			n.EndTurn(turn, slot, &queue, slot.InTransaction)
+		}
+		if !slices.Equal(ran, want) {
+			t.Errorf("behind a line of %v, the turns went to %v", lag, ran)
+		}
+	}
+}
+
 func TestRoundsAreBriefBesideATransactionUntilTurnsRunLate(t *testing.T) {
 	t.Parallel()
 	plain, beside := newNode(idleHost{}), newNode(idleHost{interactive: true})

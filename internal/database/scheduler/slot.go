@@ -17,16 +17,17 @@ const (
 // A Slot is all that the scheduler knows of a database. It is guarded by Options.Lock, and must not be copied.
 type Slot[D any, C Call] struct {
 	Database D
-	// Bulk says that its next call is likely bulk work. Its turn sets that before EndTurn.
-	Bulk bool
+	// Bulk says that its next call is likely bulk work, and InTransaction that one has its write lock. Its turn sets both before EndTurn.
+	Bulk, InTransaction bool
 
-	state    state
-	openness openness
-	readyAt  time.Duration
-	inbox    []C // for the next turn
-	gathered []C // for the next burst; fewer than FullTurn
-	backlog  int // calls that the last turn has left in its queue
-	diskCost diskCost
+	state     state
+	openness  openness
+	wentAhead uint8 // for so many turns on end
+	readyAt   time.Duration
+	inbox     []C // for the next turn
+	gathered  []C // for the next burst; fewer than FullTurn
+	backlog   int // calls that the last turn has left in its queue
+	diskCost  diskCost
 
 	overlapUntil, interactiveUntil time.Duration // see overlapMemory
 	turnBegan, takeOverEnd         time.Duration
@@ -62,7 +63,7 @@ func (s *Scheduler[D, C]) Schedule(slot *Slot[D, C], now time.Duration) {
 			s.lateness.caughtUp = now
 		}
 		slot.state, slot.readyAt = ready, now
-		s.ready.lineOf(slot).Push(slot)
+		s.ready.push(slot, now)
 	case running:
 		slot.state = rerun
 	}

@@ -32,7 +32,7 @@ func (s *Scheduler[D, C]) BeginTurn(w *Worker, slot *Slot[D, C], queue *Queue[C]
 	now := s.options.Now()
 	slot.state, slot.turnBegan, slot.thread = running, now, w.thread
 	s.coalescer.turns++
-	if now-slot.readyAt < promptLag {
+	if now-slot.readyAt < promptLag && slot.wentAhead == 0 {
 		s.lateness.caughtUp = now
 	} else {
 		s.coalescer.lateTurns++
