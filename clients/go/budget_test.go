@@ -2,7 +2,9 @@ package flotilla
 
 import (
 	"database/sql"
+	"fmt"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func overloaded(*link, *http.Request, []byte, func() []byte) (*http.Response, error) {
@@ -182,6 +185,24 @@ func TestTheTroubleOfOneDatabaseSlowsNoFailoverOfAnother(t *testing.T) {
 			flood.Wait()
 		})
 	}
+}
+
+// Each collection scans the stacks of all calls that wait, and holds up the program's other calls meanwhile.
+func TestCallsThatWaitForADeadCellCauseNoCollections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, seconds = 500, 10
+		_, db := connect(t, script(refusedWith(hrana.CodeNotApplied)), Config{})
+		defer offer(calls/5, 5*time.Second, insertInto(db)).Wait()
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		time.Sleep(seconds * time.Second)
+		runtime.ReadMemStats(&after)
+		var broken error
+		if each := (after.Mallocs - before.Mallocs) / calls / seconds; each > 1 {
+			broken = fmt.Errorf("each call that waits makes %d objects a second", each)
+		}
+		knownbug.Expect(t, "calls-to-a-dead-cell-slow-the-others", broken)
+	})
 }
 
 func TestARefusedCallStaysAtItsLeaderUnlessThatIsCutOff(t *testing.T) {

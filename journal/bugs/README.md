@@ -8,6 +8,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A database with two replicas running stops if three nodes of five fail at once](a-majority-of-two-among-five-stops.md)
 - [A token from the secret opens every cluster that has that secret](admin-token-opens-every-cluster-of-its-secret.md)
 - [A setting that a stock client's batch leaves on ends with the batch, with no error](batch-leaves-its-setting-in-silence.md)
+- [Tens of thousands of calls that wait for a dead cell slow a Go program's other calls](calls-to-a-dead-cell-slow-the-others.md)
 - [A crash loses the last seconds of usage, and a recovery all of it](crash-loses-usage.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [Deleted rows stay on the nodes' disks](deleted-rows-stay-on-disk.md)
@@ -22,6 +23,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
 - [A key cannot see all that its work does](key-cannot-see-all-of-its-work.md)
 - [A migration can run although the application has run its SQL by itself](later-file-repeats-what-an-application-ran.md)
+- [In an overload of writes, reports get almost no CPU, and some refusals take seconds](mixed-overload-starves-reports.md)
 - [Where its connections leave no trace, the native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
 - [The native package's `SELECT ... LIMIT a, b` gives the wrong page](native-client-swaps-limit-and-offset.md)
 - [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
@@ -47,6 +49,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since 0.2.0**
 
+- [Beside other work in an overload, a transaction waited in line for each of its steps](transaction-waits-in-line-for-each-step.md)
+- [`/metrics` took over a second whenever the cluster's verdict was slow](scrape-waits-for-a-slow-verdict.md)
 - [After a pause of 4 ms, a full node's rounds stayed long](lone-worker-keeps-the-turns.md)
 - [Heirs stayed cold on machines that never have CPU to spare](heirs-stay-cold-on-slow-machines.md)
 - [A call of the Go client could wait out its minute with no attempt under way](call-waits-out-its-timeout-after-a-dropped-attempt.md)

@@ -3,6 +3,7 @@ package healing
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -40,7 +41,12 @@ func observe(t *testing.T, tr *trial, usual []*stream, normalAfter time.Duration
 	attempts := tr.attempts.Load()
 	v.began = time.Now()
 	cause()
-	v.ended, v.refusals, attempts = time.Now(), tr.takeRefusals(), tr.attempts.Load()-attempts
+	v.ended, attempts = time.Now(), tr.attempts.Load()-attempts
+	for name, times := range tr.takeRefusals() {
+		slices.Sort(times)
+		t.Logf("meanwhile: %d refusals of %s (p50 %v, p99 %v)", len(times), name, percentile(times, 50), percentile(times, 99))
+		v.refusals = append(v.refusals, times...)
+	}
 	slices.Sort(v.refusals)
 	time.Sleep(normalAfter + watched + time.Second)
 	stopScraping()
@@ -92,11 +98,26 @@ func bar(t *testing.T, isMet bool, format string, args ...any) {
 	}
 }
 
+// hasItsShare reports whether 80% of what holds was served within some time.
+func (s *stream) hasItsShare(from, to time.Time) (has bool, text string) {
+	w := windowOf(s.record(), from, to)
+	share := float64(w.served) / w.seconds / s.holds
+	return share >= 0.8, fmt.Sprintf("%s: %.0f%% of what holds is served, of %.0f%% offered", s.name, 100*share, 100*float64(w.begun)/w.seconds/s.holds)
+}
+
+func eachHasItsShare(streams []*stream, from, to time.Time) (err error) {
+	for _, s := range streams {
+		if has, text := s.hasItsShare(from, to); !has {
+			err = errors.Join(err, errors.New(text))
+		}
+	}
+	return err
+}
+
 func (v *verdict) ofBurst() {
 	for _, s := range v.usual {
-		w := windowOf(s.record(), v.began, v.ended)
-		share := float64(w.served) / w.seconds / s.holds
-		bar(v.T, share >= 0.8, "%s: %.0f%% of what holds is served, of %.0f%% offered", s.name, 100*share, 100*float64(w.begun)/w.seconds/s.holds)
+		has, text := s.hasItsShare(v.began, v.ended)
+		bar(v.T, has, "%s", text)
 	}
 	bar(v.T, percentile(v.refusals, 99) < quick, "99%% of the refusals take %v", percentile(v.refusals, 99))
 	v.isNormalAgain()
@@ -126,7 +147,8 @@ func (v *verdict) ofFlood() {
 func (v *verdict) isNormalAgain() {
 	for _, s := range v.usual {
 		calls, end := s.record(), v.ended.Add(v.normalAfter+watched)
-		normal := max(quick, 2*percentile(windowOf(calls, v.began.Add(-watched), v.began).times, 99))
+		earlier := slices.DeleteFunc(slices.Clone(calls), func(r record) bool { return r.ended.After(v.began) }) // those have met the trouble
+		normal := max(quick, 2*percentile(windowOf(earlier, v.began.Add(-watched), v.began).times, 99))
 		var since time.Duration
 		for since < v.normalAfter && !windowOf(calls, v.ended.Add(since), end).isWithin(normal) {
 			since += time.Second

@@ -1,7 +1,6 @@
 package healing
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"testing"
@@ -11,7 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
-// One client posts to the databases of two cells, of which one dies. -holds sets the rate of that.
+// One client posts to the databases of two cells, of which one dies. -dead-rate sets the rate of that.
 func TestADeadCellHoldsUpNoOther(t *testing.T) {
 	if !*full {
 		t.Skip("it only measures, and needs -full")
@@ -45,7 +44,7 @@ func TestADeadCellHoldsUpNoOther(t *testing.T) {
 	}
 	t.Run("down", func(t *testing.T) {
 		defer others.offer(rate, len(others.dbs))()
-		defer dead.offer(cmp.Or(*holds, rate), len(dead.dbs))()
+		defer dead.offer(*deadRate, len(dead.dbs))()
 		v := observe(t, tr, tr.streams, 20*time.Second, func() {
 			harness.Kill(doomed...)
 			time.Sleep(length)

@@ -8,6 +8,7 @@ import (
 
 	flotilla "github.com/flotilla-db/flotilla/clients/go"
 	"github.com/flotilla-db/flotilla/test/harness"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 const nodeCount = 3
@@ -75,17 +76,9 @@ func TestTheClusterHeals(t *testing.T) {
 			tr := newTrial(t, nodeCount, nodeCount)
 			var streams []*stream
 			for _, l := range mix.loads {
-				s := tr.add(l)
-				if s.holds = *holds; s.holds == 0 {
-					s.measure(time.Duration(size{0, 2}.get()) * time.Second) // which opens connections and databases
-					s.holds = s.measure(time.Duration(size{500, 6000}.get()) * time.Millisecond)
-				}
-				if t.Logf("%.1f %s a second hold", s.holds, s.name); s.holds == 0 {
-					t.FailNow()
-				}
-				s.holds *= *scale / float64(len(mix.loads))
-				streams = append(streams, s)
+				streams = append(streams, tr.add(l))
 			}
+			calibrate(t, streams)
 			for _, tb := range troubles {
 				if tb.seconds.get() > 0 {
 					tb.run(t, tr, streams)
@@ -110,7 +103,10 @@ func (tb trouble) run(t *testing.T, tr *trial, streams []*stream) {
 		if *full {
 			tb.judge(observe(t, tr, usual, tb.normalAfter, func() { tb.cause(tr, streams, length) }))
 		} else {
-			tb.cause(tr, streams, length)
+			began := time.Now()
+			if tb.cause(tr, streams, length); tb.name == "burst" && len(streams) > 1 {
+				knownbug.ExpectRace(t, "mixed-overload-starves-reports", eachHasItsShare(streams, began, time.Now()))
+			}
 		}
 		awaitHealing(t, tr, usual)
 	})

@@ -61,22 +61,6 @@ func (s *stream) record() []record {
 	return slices.Clone(s.calls)
 }
 
-// measure returns how many calls a second succeed, if each caller waits for its last.
-func (s *stream) measure(length time.Duration) float64 {
-	began, before := time.Now(), len(s.record())
-	var callers sync.WaitGroup
-	for range s.callers {
-		callers.Go(func() {
-			for first := true; first || time.Since(began) < length; first = false {
-				s.begin(rand.N(len(s.dbs)), time.Now())()
-			}
-		})
-	}
-	callers.Wait()
-	served := slices.DeleteFunc(s.record()[before:], func(r record) bool { return !r.succeeded() })
-	return float64(len(served)) / time.Since(began).Seconds()
-}
-
 // offer begins calls at an even rate, whatever becomes of them, on the first so many databases, until it is stopped.
 func (s *stream) offer(rate float64, databases int) (stop func()) {
 	var stopped atomic.Bool

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -22,8 +23,8 @@ import (
 
 var (
 	full      = flag.Bool("full", false, "run the troubles at full length, and judge them by the bars")
-	holds     = flag.Float64("holds", 0, "the calls a second that hold of each load, instead of measuring them")
-	scale     = flag.Float64("scale", 1, "a factor on what holds, since the loads of a mix cost more together than apart")
+	holds     = flag.String("holds", "", "the calls a second that hold of each load, with commas between, instead of measuring them")
+	deadRate  = flag.Float64("dead-rate", 1500, "the calls a second to the cell that dies")
 	nodeFlags = flag.String("node-flags", "", "more flags for the nodes")
 )
 
@@ -38,7 +39,7 @@ type trial struct {
 
 	attempts atomic.Int64
 	mu       sync.Mutex
-	refusals []time.Duration // how long each for overload took
+	refusals map[string][]time.Duration // how long each for overload took, by load
 }
 
 func must(t *testing.T, err error) {
@@ -55,7 +56,7 @@ func newTrial(t *testing.T, nodes, cpus int) *trial {
 	}
 	machines := &local.Machines{Hardware: local.Hardware{Memory: 3 << 30}}
 	t.Cleanup(func() { must(t, machines.Close()) })
-	tr := &trial{t: t, Cluster: harness.Prepare(t, harness.Options{Nodes: nodes, OneCPU: !*full, Flags: strings.Fields(*nodeFlags)})}
+	tr := &trial{t: t, refusals: map[string][]time.Duration{}, Cluster: harness.Prepare(t, harness.Options{Nodes: nodes, OneCPU: !*full, Flags: strings.Fields(*nodeFlags)})}
 	var urls []string
 	for i, n := range tr.Nodes {
 		if *full {
@@ -89,16 +90,19 @@ func (o observer) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err == nil && response.Header.Get("Flotilla-Wait") != "" {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.refusals = append(o.refusals, time.Since(began))
+		name := strings.TrimSuffix(loadInPath.FindString(r.URL.Path), "-")
+		o.refusals[name] = append(o.refusals[name], time.Since(began))
 	}
 	return response, err
 }
 
+var loadInPath = regexp.MustCompile(`[a-z]+-`)
+
 // takeRefusals returns those since it was last called.
-func (tr *trial) takeRefusals() (times []time.Duration) {
+func (tr *trial) takeRefusals() (times map[string][]time.Duration) {
 	tr.mu.Lock()
 	defer tr.mu.Unlock()
-	times, tr.refusals = tr.refusals, nil
+	times, tr.refusals = tr.refusals, map[string][]time.Duration{}
 	return times
 }
 
