@@ -13,9 +13,10 @@ import (
 // Retries must not keep a cluster overloaded once the cause has gone. All clients follow this rule:
 //
 //   - A call that a node refuses for overload waits as long as the node says, and twice as long each further time.
-//   - A client's budget is spent once its calls have been held up faster than those were served, for some seconds on end.
-//     A job that starts many calls at once, or has a fixed number of workers, never spends it.
-//   - While it is spent, overload holds a call for only a short time, and a database gets one repeat for each success.
+//   - Calls pile up once they have been held up faster than those were served, for some seconds on end. Those of a job that
+//     starts many at once, or has a fixed number of workers, never do.
+//   - If overload piles them up, all calls are over budget for a while. If an outage does, only those that join that pile are.
+//   - Overload holds such a call for only a short time, and a database gets one repeat of them for each success.
 //   - A database that has served nobody for some seconds gets one attempt at a time, however many calls wait for it.
 //
 // See journal/decisions/retry-budget.md.
@@ -24,10 +25,13 @@ const (
 	// maxOverloadPause bounds the doubling, and not what a node asks for.
 	maxOverloadPause = 2 * time.Second
 
-	// So many seconds of piling up spend the budget. It stays so for spentFor, in which the nodes return from an outage.
+	// So many seconds of piling up spend the budget. It stays so for spentFor, in which the backlog goes.
 	secondsToSpend, spentFor = 4, 15 * time.Second
 	// After maxSpent it lapses, to see whether calls still pile up. Fixed workers that give up and return look as if they did.
 	maxSpent = time.Minute
+	// Calls that wait merely for their turn to be sent, as an import's do, spend it only after so many seconds, and with
+	// so many seconds of work. That alone would not do, since a program that is busy starting calls serves few.
+	secondsToImport, maxBacklog = 15, 30
 	// maxHold is that short time.
 	maxHold = 3 * time.Second
 	// maxCredit is how many successes a database can save up. Without any, it gets a repeat every overloadGap.
@@ -66,38 +70,67 @@ func askedWait(h http.Header) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
 }
 
-// A budget is a client's. It counts the calls that are held up, by a failure or in a line, and those of them that are then served.
-type budget struct {
-	mu                     sync.Mutex
-	second                 time.Time // when the counts began
-	heldUp, served         int
-	pilingUp               int // for so many seconds on end
+// counts are of the calls that were held up, by a failure or in a line, and of such calls that were served.
+type counts struct{ seconds, heldUp, served int }
+
+// A client has one pile for the calls that overload holds up, and one for those that an outage does.
+type pile struct {
+	mu          sync.Mutex
+	second      time.Time // when the latest counts began
+	latest, run counts    // the latter of the seconds on end in which calls have piled up
+	isPressed   bool
+	// rate is that of the calls which have spent the budget. Far fewer do not keep it so, since they may be just those that gave up.
+	rate                   int
 	spentSince, spentUntil time.Time
 }
 
-func (b *budget) count(heldUp, served int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if now := time.Now(); now.Sub(b.second) >= time.Second {
-		if !now.Before(b.spentUntil) {
-			b.spentSince = now
-		}
-		if b.pilingUp++; now.Sub(b.spentSince) >= maxSpent {
-			b.pilingUp, b.spentUntil = 0, now
-		} else if b.heldUp <= 1+b.served*3/2 {
-			b.pilingUp = 0
-		} else if b.pilingUp >= secondsToSpend {
-			b.spentUntil = now.Add(spentFor)
-		}
-		b.second, b.heldUp, b.served = now, 0, 0
+// count reports whether calls pile up.
+func (p *pile) count(heldUp, served int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now := time.Now(); now.Sub(p.second) >= time.Second {
+		p.judge(now)
+		p.second, p.latest = now, counts{}
 	}
-	b.heldUp, b.served = b.heldUp+heldUp, b.served+served
+	p.latest.heldUp += heldUp
+	p.latest.served += served
+	return p.run.seconds >= secondsToSpend
 }
 
-func (b *budget) isSpent() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return time.Now().Before(b.spentUntil)
+// judge takes in the latest second.
+func (p *pile) judge(now time.Time) {
+	isSpent, latest := now.Before(p.spentUntil), p.latest
+	if !isSpent {
+		p.spentSince, p.rate = now, 0
+	}
+	if now.Sub(p.spentSince) >= maxSpent {
+		p.run, p.spentUntil = counts{}, now
+		return
+	} else if latest.heldUp <= max(1+latest.served*3/2, p.rate/2) || now.Sub(p.second) > spentFor {
+		p.run, p.isPressed = counts{}, p.isPressed && isSpent
+		return
+	}
+	run := counts{p.run.seconds + 1, p.run.heldUp + latest.heldUp, p.run.served + latest.served}
+	mayBeImport := run.seconds < secondsToImport || (run.heldUp-run.served)*run.seconds <= maxBacklog*run.served
+	if p.run = run; run.seconds < secondsToSpend || mayBeImport && !p.isPressed {
+		return
+	}
+	if p.isPressed, p.spentUntil = true, now.Add(spentFor); !isSpent {
+		p.rate = min(latest.heldUp, run.heldUp/run.seconds)
+	}
+}
+
+// press notes that a call waits for more than its turn to be sent: an attempt has failed, or it needs the write lock.
+func (p *pile) press() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.isPressed = true
+}
+
+func (p *pile) isSpent() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Now().Before(p.spentUntil)
 }
 
 // A pace is that of one database's reads, or of its other calls, which a full disk or a lock can stop by themselves.
@@ -111,6 +144,12 @@ type pace struct {
 	asked        time.Time // when one last began or failed since then
 	turn         int       // counts those that began
 	isAsking     bool      // the last of them is under way
+}
+
+func (p *pace) isFailing() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.failingSince.IsZero() && time.Since(p.asked) <= awayAfter
 }
 
 func (p *pace) noteServed() {
@@ -147,7 +186,7 @@ func (p *pace) takeTurn(isRepeat bool) (turn int, ok bool) {
 	return p.turn, true
 }
 
-// takeRation reports whether a repeat after overload may go now, while the budget is spent.
+// takeRation reports whether a repeat after overload may go now, for a call that is over budget.
 func (p *pace) takeRation() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -160,8 +199,9 @@ func (p *pace) takeRation() bool {
 
 // A hold is what a call keeps of all this.
 type hold struct {
-	isCounted     bool
-	turn          int // of its latest attempt
+	pile          *pile // that has counted it
+	isSurplus     bool  // an outage had piled calls up before it
+	turn          int   // of its latest attempt
 	pauses        int
 	overloadSince time.Time
 	overloads     int // the pauses for that
@@ -185,27 +225,33 @@ func (c *call) askedWait() time.Duration {
 	return c.last.wait
 }
 
-func (c *call) noteHeldUp() {
-	if !c.hold.isCounted && !c.finishes() {
-		c.hold.isCounted = true
-		c.client.budget.count(1, 0)
+func (c *call) noteHeldUp(byOutage bool) {
+	if h := &c.hold; h.pile == nil && !c.finishes() {
+		if h.pile = &c.client.overload; byOutage {
+			h.pile = &c.client.outage
+		}
+		h.isSurplus = h.pile.count(1, 0) && byOutage
 	}
 }
 
 func (c *call) noteServed() {
-	if c.pace().noteServed(); c.hold.isCounted {
-		c.client.budget.count(0, 1)
+	if c.pace().noteServed(); c.hold.pile != nil {
+		c.hold.pile.count(0, 1)
 	}
 }
 
+func (c *call) isOverBudget() bool { return c.hold.isSurplus || c.client.overload.isSpent() }
+
 // nextPause returns how long to wait before the next attempt, unless it is to give up.
 func (c *call) nextPause() (_ time.Duration, goesOn bool) {
-	c.noteHeldUp()
+	c.noteHeldUp(c.askedWait() == 0)
 	h := &c.hold
 	if c.askedWait() == 0 {
+		c.client.outage.press()
 		h.pauses++
 		return pause(h.pauses), true
 	}
+	c.client.overload.press()
 	if h.overloads++; h.overloads == 1 {
 		h.overloadSince = time.Now()
 	}
@@ -215,7 +261,7 @@ func (c *call) nextPause() (_ time.Duration, goesOn bool) {
 
 // givesUpAfter takes how long overload holds the call. One that may have been applied goes on, to find out.
 func (c *call) givesUpAfter(held time.Duration) bool {
-	return held > maxHold && !(c.doubt && c.commits) && !c.finishes() && c.client.budget.isSpent()
+	return held > maxHold && !(c.doubt && c.commits) && !c.finishes() && c.isOverBudget()
 }
 
 // errOverBudget is not retryable, or [Retry] would go on in the call's place.
@@ -227,7 +273,7 @@ func errOverBudget(why string) *Error {
 func (c *call) maySend() bool {
 	if c.finishes() {
 		return true
-	} else if c.askedWait() > 0 && c.client.budget.isSpent() {
+	} else if c.askedWait() > 0 && c.isOverBudget() {
 		return !(c.hold.overloads > 0 && c.givesUpAfter(time.Since(c.hold.overloadSince))) && c.pace().takeRation()
 	}
 	turn, ok := c.pace().takeTurn(c.last != nil)
@@ -239,5 +285,5 @@ func (c *call) maySend() bool {
 
 // asksFirst reports whether the next attempt waits for a node's consent before it sends its body.
 func (c *call) asksFirst() bool {
-	return len(c.body) > largeBody && !c.finishes() && (c.hold.overloads > 0 || c.client.budget.isSpent())
+	return len(c.body) > largeBody && !c.finishes() && (c.hold.overloads > 0 || c.client.overload.isSpent() || c.client.outage.isSpent())
 }

@@ -315,10 +315,110 @@ func TestFixedWorkersKeepTheirLineWhateverSpendsTheBudget(t *testing.T) {
 	}
 }
 
+func TestFixedWorkersThatANodeRefusesLoseNoCallToAnOutage(t *testing.T) {
+	busy := func() fault { return serving(100 * time.Millisecond) }
+	awayToo := func() fault {
+		began, node := time.Now(), busy()
+		return func(l *link, r *http.Request, body []byte, deliver func() []byte) (*http.Response, error) {
+			if since := time.Since(began); since > 10*time.Second && since < 17*time.Second {
+				return refusedWith(hrana.CodeNotApplied)(l, r, body, deliver)
+			}
+			return node(l, r, body, deliver)
+		}
+	}
+	for name, c := range map[string]struct {
+		node  func() fault
+		start time.Duration
+	}{"of another database": {busy, 0}, "before they start": {busy, 16 * time.Second}, "of their own too": {awayToo, 0}} {
+		besideAnOutage(t, c.node, func(t *testing.T, db *sql.DB) {
+			time.Sleep(c.start)
+			if last := work(200, 3*time.Minute, func(int) error { return insertInto(db)() }); last > 0 {
+				t.Errorf("%s: a worker failed after %v", name, last)
+			}
+		})
+	}
+}
+
+// workBesideABurst returns for how long after its end fixed workers still fail.
+func workBesideABurst(t *testing.T, perSecond int) (failsFor time.Duration) {
+	const calm, burst = 10 * time.Second, 10 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		_, db := connect(t, script(serving(100*time.Millisecond)), Config{Timeout: time.Hour})
+		var stream sync.WaitGroup
+		stream.Go(func() {
+			time.Sleep(calm)
+			offer(perSecond, burst, insertInto(db)).Wait()
+		})
+		failsFor = work(200, 3*time.Minute, func(int) error { return insertInto(db)() }) - calm - burst
+		stream.Wait()
+	})
+	return failsFor
+}
+
 func TestCallsThatGiveUpDoNotKeepTheBudgetSpent(t *testing.T) {
-	besideAnOutage(t, func() fault { return serving(100 * time.Millisecond) }, func(t *testing.T, db *sql.DB) {
-		if last := work(200, 3*time.Minute, func(int) error { return insertInto(db)() }); last > 20*time.Second+maxSpent {
-			t.Errorf("a worker failed after %v", last)
+	const bar = 20 * time.Second
+	if failsFor := workBesideABurst(t, 250); failsFor > bar {
+		t.Errorf("a worker failed %v after a large burst", failsFor)
+	}
+	var broken error
+	if failsFor := workBesideABurst(t, 40); failsFor > maxSpent {
+		t.Errorf("a worker failed %v after a small burst", failsFor)
+	} else if failsFor > bar {
+		broken = fmt.Errorf("a worker failed %v after a small burst", failsFor)
+	}
+	knownbug.ExpectRace(t, "workers-prolong-a-small-burst", broken)
+}
+
+// queueing is a node that takes so long for each call, one at a time, and refuses none.
+func queueing(each time.Duration) fault {
+	var mu sync.Mutex
+	var free time.Time
+	return func(_ *link, _ *http.Request, _ []byte, deliver func() []byte) (*http.Response, error) {
+		mu.Lock()
+		wait := max(time.Until(free), 0) + each
+		free = time.Now().Add(wait)
+		mu.Unlock()
+		time.Sleep(wait)
+		return respond(200, deliver())
+	}
+}
+
+func TestABacklogThatNoNodeRefusesIsShedOnlyIfItIsLong(t *testing.T) {
+	for length, isShed := range map[time.Duration]bool{10 * time.Second: false, 25 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			_, db := connect(t, script(queueing(time.Millisecond)), Config{})
+			var all sync.WaitGroup
+			var failed atomic.Int64
+			for range 2500 * int(length/time.Second) {
+				all.Go(func() {
+					if db.Ping() != nil {
+						failed.Add(1)
+					}
+				})
+				time.Sleep(time.Second / 2500)
+			}
+			ended := time.Now()
+			if all.Wait(); failed.Load() > 0 != isShed || isShed && time.Since(ended) > 5*time.Second {
+				t.Errorf("of the calls of %v, %d failed, and the last ended %v later", length, failed.Load(), time.Since(ended))
+			}
+		})
+	}
+}
+
+func TestTheBacklogOfAnOutageIsShed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage = 40 * time.Second
+		began, node := time.Now(), serving(20*time.Millisecond)
+		_, db := connect(t, script(func(l *link, r *http.Request, body []byte, deliver func() []byte) (*http.Response, error) {
+			if time.Since(began) < outage {
+				return refusedWith(hrana.CodeNotApplied)(l, r, body, deliver)
+			}
+			return node(l, r, body, deliver)
+		}), Config{})
+		defer offer(25, outage+20*time.Second, insertInto(db)).Wait()
+		after := offer(25, 30*time.Second, insertInto(db))
+		if after.Wait(); after.failed.Load()+after.slow.Load() > 0 {
+			t.Errorf("of %d later calls, %d failed and %d were slow", after.made.Load(), after.failed.Load(), after.slow.Load())
 		}
 	})
 }

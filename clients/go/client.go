@@ -66,7 +66,8 @@ type Client struct {
 	pools         *pools
 	nodes         *nodes
 	places, spare chan struct{} // see line.go
-	budget        budget
+	overload      pile
+	outage        pile
 
 	mu   sync.Mutex
 	open map[string]*sql.DB

@@ -67,10 +67,12 @@ func (c *call) awaitPlace(ctx context.Context, timeout <-chan time.Time) *Error 
 		default:
 		}
 	}
-	c.noteHeldUp()
+	if c.noteHeldUp(c.pace().isFailing()); common == nil {
+		c.client.overload.press()
+	}
 	entered, ahead := time.Now(), l.waiting.Add(1)
 	defer l.waiting.Add(-1)
-	l.noteLength(ahead, c.client.budget.isSpent())
+	l.noteLength(ahead, c.isOverBudget())
 	// Only BEGINs stay in their line while they fail, so only its length tells how many callers there are.
 	givesUpAfter := func(held time.Duration) bool { return c.givesUpAfter(held) && (common != nil || l.hasKeptGrowing()) }
 	each, _ := l.movement()

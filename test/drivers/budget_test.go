@@ -135,6 +135,37 @@ var budgetCases = map[string]func(*stage){
 		s.treat(while(unavailable, func(so []arrival) bool { return time.Since(so[0].at) < 4*time.Second }))
 		s.expect(insert("g"), succeeded, "doubt e f g")
 	},
+	"a worker loses no call to what has piled up beside it in an outage": func(s *stage) {
+		const gap, calls, overload = 400 * time.Millisecond, 18, 6 * time.Second
+		s.treat(func(so []arrival) treatment {
+			last := so[len(so)-1]
+			if last.at.Sub(so[0].at) < gap*calls {
+				return unavailable
+			}
+			// Each of its two calls is then refused for a while.
+			first := slices.IndexFunc(so, func(a arrival) bool { return a.body == last.body && a.at.Sub(so[0].at) >= gap*calls })
+			if last.has("worker") && last.at.Sub(so[first].at) < overload {
+				return overloaded
+			}
+			return passOn
+		})
+		worker := retry(insert("worker"), insert("worker again"))
+		if e := s.run(arriving(gap, slices.Concat([]op{worker}, times(calls, insert("a")))...)); e.Outcome != succeeded {
+			s.Errorf("got %.2000s", show(e))
+		}
+	},
+	"an import that outruns a node which refuses nothing finishes": func(s *stage) {
+		const gap, calls = 50 * time.Millisecond, 160
+		if !strings.Contains(s.Name(), "/js/") {
+			s.Skip("so few calls wait in no line")
+		}
+		// The proxy lets one pass for every two that are started, whatever the node's speed, and 20 are sent at once.
+		s.treat(func(so []arrival) treatment {
+			time.Sleep(time.Until(so[0].at.Add(time.Duration(len(so)) * 2 * gap)))
+			return passOn
+		})
+		s.expect(arriving(gap, times(calls, statement("SELECT 1"))...), succeeded, "")
+	},
 	"transactions that pile up in the client give up early": func(s *stage) {
 		if strings.Contains(s.Name(), "/python/") {
 			s.Skip("it has no line, since each waits on a thread of its own")

@@ -4,13 +4,16 @@ import type { Failure } from "./errors.js";
 const MAX_PAUSE = 400;
 // It bounds the doubling, and not what a node asks for.
 const MAX_OVERLOAD_PAUSE = 2000;
-// So many seconds of piling up spend the budget. It stays so for SPENT_FOR, in which the nodes return from an outage.
+// So many seconds of piling up spend the budget. It stays so for SPENT_FOR, in which the backlog goes.
 export const SECONDS_TO_SPEND = 4;
 export const SPENT_FOR = 15_000;
 // After so long it lapses, to see whether calls still pile up. Fixed workers that give up and return look as if they did.
 const MAX_SPENT = 60_000;
-// How long overload may hold a call meanwhile.
-const MAX_HOLD = 3000;
+// Calls that wait merely for their turn to be sent, as an import's do, spend it only after so many seconds, and with so many seconds of work.
+const SECONDS_TO_IMPORT = 15;
+const MAX_BACKLOG = 30;
+/** How long overload may hold a call that is over budget. */
+export const MAX_HOLD = 3000;
 // How many successes a database can save up. Without any, it gets a repeat every OVERLOAD_GAP.
 const MAX_CREDIT = 10;
 const OVERLOAD_GAP = 1000;
@@ -52,6 +55,10 @@ export class Pace {
   #turn = 0;
   #isAsking = false;
 
+  get isFailing(): boolean {
+    return this.#failingSince !== undefined && performance.now() - this.#asked <= AWAY_AFTER;
+  }
+
   noteServed(): void {
     [this.#credit, this.#failingSince] = [Math.min(this.#credit + 1, MAX_CREDIT), undefined];
   }
@@ -73,7 +80,7 @@ export class Pace {
     return ++this.#turn;
   }
 
-  /** Reports whether a repeat after overload may go now, while the budget is spent. */
+  /** Reports whether a repeat after overload may go now, for a call that is over budget. */
   takeRation(): boolean {
     if (this.#credit === 0 && performance.now() - this.#rationed < OVERLOAD_GAP) return false;
     [this.#credit, this.#rationed] = [Math.max(this.#credit - 1, 0), performance.now()];
@@ -81,38 +88,83 @@ export class Pace {
   }
 }
 
-/** One cluster's. It counts the calls that are held up, by a failure or in a line, and those of them that are then served. */
-export class Budget {
-  /** When the counts began. */
+/** Of the calls that were held up, by a failure or in a line, and of such calls that were served. */
+const noCounts = () => ({ seconds: 0, heldUp: 0, served: 0 });
+
+export class Pile {
+  /** When the latest counts began. */
   #second = -Infinity;
-  #heldUp = 0;
-  #served = 0;
-  /** For so many seconds on end. */
-  #pilingUp = 0;
+  #latest = noCounts();
+  /** Of the seconds on end in which calls have piled up. */
+  #run = noCounts();
+  #isPressed = false;
+  /** That of the calls which have spent the budget. Far fewer do not keep it so, since they may be just those that gave up. */
+  #rate = 0;
   #spentSince = 0;
   #spentUntil = -Infinity;
-  /** Of the databases that have had a failure: of their reads, and of their other calls. */
-  readonly paces = new Map<string, [Pace, Pace]>();
 
-  count(heldUp: number, served: number): void {
+  /** Reports whether calls pile up. */
+  count(heldUp: number, served: number): boolean {
     const now = performance.now();
     if (now - this.#second >= 1000) {
-      this.#pilingUp = this.#heldUp > 1 + this.#served * 1.5 ? this.#pilingUp + 1 : 0;
-      if (now >= this.#spentUntil) this.#spentSince = now;
-      if (now - this.#spentSince >= MAX_SPENT) [this.#pilingUp, this.#spentUntil] = [0, now];
-      if (this.#pilingUp >= SECONDS_TO_SPEND) this.#spentUntil = now + SPENT_FOR;
-      [this.#second, this.#heldUp, this.#served] = [now, 0, 0];
+      this.#judge(now);
+      [this.#second, this.#latest] = [now, noCounts()];
     }
-    this.#heldUp += heldUp;
-    this.#served += served;
+    this.#latest.heldUp += heldUp;
+    this.#latest.served += served;
+    return this.#run.seconds >= SECONDS_TO_SPEND;
+  }
+
+  /** Takes in the latest second. */
+  #judge(now: number): void {
+    const [isSpent, { heldUp, served }, run] = [now < this.#spentUntil, this.#latest, this.#run];
+    if (!isSpent) [this.#spentSince, this.#rate] = [now, 0];
+    if (now - this.#spentSince >= MAX_SPENT) {
+      [this.#run, this.#spentUntil] = [noCounts(), now];
+    } else if (heldUp <= Math.max(1 + served * 1.5, this.#rate / 2) || now - this.#second > SPENT_FOR) {
+      [this.#run, this.#isPressed] = [noCounts(), this.#isPressed && isSpent];
+    } else {
+      [run.seconds, run.heldUp, run.served] = [run.seconds + 1, run.heldUp + heldUp, run.served + served];
+      const mayBeImport = run.seconds < SECONDS_TO_IMPORT || (run.heldUp - run.served) * run.seconds <= MAX_BACKLOG * run.served;
+      if (run.seconds < SECONDS_TO_SPEND || (mayBeImport && !this.#isPressed)) return;
+      [this.#isPressed, this.#spentUntil] = [true, now + SPENT_FOR];
+      if (!isSpent) this.#rate = Math.min(heldUp, run.heldUp / run.seconds);
+    }
+  }
+
+  /** Notes that a call waits for more than its turn to be sent: an attempt has failed, or it needs the write lock. */
+  press(): void {
+    this.#isPressed = true;
   }
 
   get isSpent(): boolean {
     return performance.now() < this.#spentUntil;
   }
+}
 
-  /** Takes how long overload holds a call. */
-  isTooLong(held: number): boolean {
-    return held > MAX_HOLD && this.isSpent;
+/** That of a call which is held up: the pile that has counted it, and whether an outage had piled calls up before it. */
+export interface Hold {
+  pile: Pile;
+  isSurplus: boolean;
+}
+
+/** One cluster's. It has one pile for the calls that overload holds up, and one for those that an outage does. */
+export class Budget {
+  readonly overload = new Pile();
+  readonly outage = new Pile();
+  /** Of the databases that have had a failure: of their reads, and of their other calls. */
+  readonly paces = new Map<string, [Pace, Pace]>();
+
+  noteHeldUp(byOutage: boolean): Hold {
+    const pile = byOutage ? this.outage : this.overload;
+    return { pile, isSurplus: pile.count(1, 0) && byOutage };
+  }
+
+  isFailing(database: string): boolean {
+    return this.paces.get(database)?.some((pace) => pace.isFailing) ?? false;
+  }
+
+  isExceededBy(hold: Hold | undefined): boolean {
+    return hold?.isSurplus === true || this.overload.isSpent;
   }
 }

@@ -1,5 +1,5 @@
 // A call sends the same bytes, at any node, until their answer is definite.
-import { askedWait, ELSEWHERE_EVERY, LARGE_BODY, overBudget, overloadPause, Pace, pause } from "./budget.js";
+import { askedWait, ELSEWHERE_EVERY, LARGE_BODY, MAX_HOLD, overBudget, overloadPause, Pace, pause, type Hold } from "./budget.js";
 import { MAX_SILENCE, type Cluster, type Node } from "./cluster.js";
 import { Cursor } from "./cursor.js";
 import { answered, NO_ANSWER, type Failure, type NodeError } from "./errors.js";
@@ -41,7 +41,7 @@ const send = (database: Database, request: Request, token: string, since: number
 
 async function sendInLine(database: Database, request: Request, token: string, since: number): Promise<Reply> {
   const { name, cluster: { lines, budget } } = database;
-  const line = lines.get(name) ?? new Line(MAX_BEGINS, budget);
+  const line = lines.get(name) ?? new Line(MAX_BEGINS, budget, name);
   lines.set(name, line);
   const leave = (place: Place, reply?: Reply): void => {
     line.leave(place, reply);
@@ -50,6 +50,7 @@ async function sendInLine(database: Database, request: Request, token: string, s
   let place = line.enter(performance.now());
   if (place instanceof Promise) {
     const turn = place;
+    budget.overload.press();
     try {
       place = await inTime(turn, database, since);
     } catch (cause) {
@@ -113,6 +114,7 @@ class Call {
   #overloads = 0;
   #overloadSince = 0;
   #pauses = 0;
+  #hold: Hold | undefined;
   /** That of its latest attempt, at its pace. */
   #turn = 0;
   #strangers = 0;
@@ -144,7 +146,7 @@ class Call {
   #maySend(): boolean {
     const pace = this.#pace;
     if (pace === undefined || this.#finishes) return true;
-    if (this.#last?.wait && this.database.cluster.budget.isSpent) return !this.#givesUp(0) && pace.takeRation();
+    if (this.#last?.wait && this.database.cluster.budget.isExceededBy(this.#hold)) return !this.#givesUp(0) && pace.takeRation();
     const turn = pace.takeTurn(this.#last !== undefined);
     this.#turn = turn ?? this.#turn;
     return turn !== undefined;
@@ -153,7 +155,7 @@ class Call {
   /** Looks so far ahead. A call that may have been applied goes on, to find out. */
   #givesUp(ahead: number): boolean {
     const mayGiveUp = this.#overloads > 0 && !this.#finishes && !(this.#doubt && this.request.kind.commits);
-    return mayGiveUp && this.database.cluster.budget.isTooLong(performance.now() - this.#overloadSince + ahead);
+    return mayGiveUp && performance.now() - this.#overloadSince + ahead > MAX_HOLD && this.database.cluster.budget.isExceededBy(this.#hold);
   }
 
   #start(): void {
@@ -170,7 +172,7 @@ class Call {
     if (this.request.key !== undefined) headers["idempotency-key"] = this.request.key;
     if (!node.given) headers["flotilla-cluster"] = node.cluster!;
     const isLarge = (this.#body?.length ?? 0) > LARGE_BODY;
-    const asksFirst = isLarge && !this.#finishes && (this.#overloads > 0 || cluster.budget.isSpent);
+    const asksFirst = isLarge && !this.#finishes && (this.#overloads > 0 || cluster.budget.overload.isSpent || cluster.budget.outage.isSpent);
     const exchange = cluster.send(node.url, path, headers, this.#body, this.request.lane, asksFirst);
     const attempt = { node, echo, exchange, began: performance.now(), wait: 0 };
     this.#lastStart = attempt.began;
@@ -204,7 +206,7 @@ class Call {
     if (!definite) return this.#setBack(a, failure);
     cluster.refreshList(a.node, name, this.token);
     this.#pace?.noteServed();
-    if (this.#pauses + this.#overloads > 0 && !this.#finishes) cluster.budget.count(0, 1);
+    this.#hold?.pile.count(0, 1);
     this.#running.delete(a);
     this.#stop();
     if (reply.baton === undefined || reply.autocommit) this.request.lane?.release();
@@ -247,7 +249,9 @@ class Call {
 
   #takePause(): void {
     const wait = this.#last?.wait ?? 0;
-    if (this.#pauses + this.#overloads === 0 && !this.#finishes) this.database.cluster.budget.count(1, 0);
+    const { budget } = this.database.cluster;
+    if (!this.#finishes) this.#hold ??= budget.noteHeldUp(wait === 0);
+    (wait > 0 ? budget.overload : budget.outage).press();
     if (wait > 0 && this.#overloads++ === 0) this.#overloadSince = performance.now();
     const length = wait > 0 ? overloadPause(wait, this.#overloads) : pause(++this.#pauses);
     if (wait > 0 && this.#givesUp(length)) this.#fail(overBudget(this.#last!.failure.message));

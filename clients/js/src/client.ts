@@ -45,7 +45,7 @@ export class Client implements LibsqlClient {
       timeout: config.timeout ?? DEFAULT_TIMEOUT,
     };
     this.#decoding = { intMode: config.intMode, ofPrisma };
-    this.#slots = new Line((config.concurrency ?? 20) || Infinity, this.#database.cluster.budget);
+    this.#slots = new Line((config.concurrency ?? 20) || Infinity, this.#database.cluster.budget, this.#database.name);
   }
 
   execute(statement: InStatement): Promise<ResultSet>;

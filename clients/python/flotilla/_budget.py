@@ -10,12 +10,12 @@ from ._errors import Failure
 _MAX_PAUSE = 0.4
 # It bounds the doubling, and not what a node asks for.
 _MAX_OVERLOAD_PAUSE = 2.0
-# So many seconds of piling up spend the budget. It stays so for _SPENT_FOR, in which the nodes return from an outage.
+# So many seconds of piling up spend the budget. It stays so for _SPENT_FOR, in which the backlog goes.
 _SECONDS_TO_SPEND, _SPENT_FOR = 4, 15.0
 # After so long it lapses, to see whether calls still pile up. Fixed workers that give up and return look as if they did.
 _MAX_SPENT = 60.0
-# How long overload may hold a call meanwhile.
-_MAX_HOLD = 3.0
+# How long overload may hold a call that is over budget.
+MAX_HOLD = 3.0
 # How many successes a database can save up. Without any, it gets a repeat every _OVERLOAD_GAP.
 _MAX_CREDIT, _OVERLOAD_GAP = 10, 1.0
 # A database counts as away after longer than any failover. Its repeats are then _AWAY_GAP apart, and any attempt
@@ -85,7 +85,7 @@ class Pace:
             return self._turn
 
     def take_ration(self) -> bool:
-        """Reports whether a repeat after overload may go now, while the budget is spent."""
+        """Reports whether a repeat after overload may go now, for a call that is over budget."""
         with self._lock:
             if self._credit == 0 and monotonic() - self._rationed < _OVERLOAD_GAP:
                 return False
@@ -93,35 +93,50 @@ class Pace:
             return True
 
 
-class Budget:
-    """One cluster's. It counts the calls that a failure holds up, and those of them that are then served."""
+class Pile:
+    """It counts the calls that a failure holds up, and those of them that are then served. None waits merely for its turn to be sent."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._second = -math.inf  # when the counts began
         self._held_up = self._served = 0
-        self._piling_up = 0  # for so many seconds on end
+        self._run_seconds = self._run_held_up = 0  # of the seconds on end in which calls have piled up
+        self._rate = 0.0  # of the calls that have spent the budget. Far fewer do not keep it so, since they may be just those that gave up
         self._spent_since = self._spent_until = -math.inf
-        self.paces: dict[str, tuple[Pace, Pace]] = {}  # of the databases that have had a failure: of their other calls, and of their reads
 
-    def count(self, held_up: int, served: int) -> None:
+    def count(self, held_up: int, served: int) -> bool:
+        """Reports whether calls pile up."""
         with self._lock:
             now = monotonic()
             if now - self._second >= 1:
-                self._piling_up = self._piling_up + 1 if self._held_up > 1 + self._served * 1.5 else 0
-                if now >= self._spent_until:
-                    self._spent_since = now
-                if now - self._spent_since >= _MAX_SPENT:
-                    self._piling_up, self._spent_until = 0, now
-                if self._piling_up >= _SECONDS_TO_SPEND:
-                    self._spent_until = now + _SPENT_FOR
+                self._judge(now)
                 self._second, self._held_up, self._served = now, 0, 0
             self._held_up += held_up
             self._served += served
+            return self._run_seconds >= _SECONDS_TO_SPEND
+
+    def _judge(self, now: float) -> None:
+        """Takes in the latest second."""
+        if not (is_spent := now < self._spent_until):
+            self._spent_since, self._rate = now, 0
+        if now - self._spent_since >= _MAX_SPENT:
+            self._run_seconds, self._run_held_up, self._spent_until = 0, 0, now
+        elif self._held_up <= max(1 + self._served * 1.5, self._rate / 2) or now - self._second > _SPENT_FOR:
+            self._run_seconds = self._run_held_up = 0
+        else:
+            self._run_seconds, self._run_held_up = self._run_seconds + 1, self._run_held_up + self._held_up
+        if self._run_seconds >= _SECONDS_TO_SPEND:
+            self._spent_until = now + _SPENT_FOR
+            if not is_spent:
+                self._rate = min(self._held_up, self._run_held_up / self._run_seconds)
 
     def is_spent(self) -> bool:
         return monotonic() < self._spent_until
 
-    def is_too_long(self, held: float) -> bool:
-        """Takes how long overload holds a call."""
-        return held > _MAX_HOLD and self.is_spent()
+
+class Budget:
+    """One cluster's. It has one pile for the calls that overload holds up, and one for those that an outage does."""
+
+    def __init__(self) -> None:
+        self.overload, self.outage = Pile(), Pile()
+        self.paces: dict[str, tuple[Pace, Pace]] = {}  # of the databases that have had a failure: of their other calls, and of their reads

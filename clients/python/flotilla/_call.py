@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from time import monotonic, monotonic_ns, sleep
 
-from ._budget import ELSEWHERE_EVERY, LARGE_BODY, Pace, asked_wait, over_budget, overload_pause, pause
+from ._budget import ELSEWHERE_EVERY, LARGE_BODY, MAX_HOLD, Pace, Pile, asked_wait, over_budget, overload_pause, pause
 from ._cluster import MAX_SILENCE, Cluster, Node, in_background
 from ._errors import NO_ANSWER, Failure, Outcome, answered
 from ._http import Exchange, fits_header, headers_for
@@ -77,6 +77,8 @@ class _Call:
         self.last_failure: Failure | None = None
         self.failures = self.strangers = 0
         self.pauses = self.overloads = 0  # the latter are those after a refusal for overload
+        self.pile: Pile | None = None  # that has counted it as held up
+        self.is_surplus = False  # an outage had piled calls up before it
         self.overload_since = 0.0
         self.turn = 0  # that of its latest attempt, at its pace
         self.sent = False  # some attempt may have reached a node
@@ -107,22 +109,27 @@ class _Call:
     def may_send(self) -> bool:
         if (pace := self.pace()) is None or self.request.kind.finishes:
             return True
-        if self.last_failure and self.last_failure.wait and self.cluster.budget.is_spent():
+        if self.last_failure and self.last_failure.wait and self.is_over_budget():
             return not self.gives_up(0) and pace.take_ration()
         turn = pace.take_turn(self.last_failure is not None)
         self.turn = self.turn if turn is None else turn
         return turn is not None
 
+    def is_over_budget(self) -> bool:
+        return self.is_surplus or self.cluster.budget.overload.is_spent()
+
     def gives_up(self, ahead: float) -> bool:
         """A call that may have been applied goes on, to find out."""
         kind = self.request.kind
         may_give_up = self.overloads > 0 and not kind.finishes and not (kind.commits and (self.doubt or self.joining))
-        return may_give_up and self.cluster.budget.is_too_long(monotonic() - self.overload_since + ahead)
+        return may_give_up and monotonic() - self.overload_since + ahead > MAX_HOLD and self.is_over_budget()
 
     def take_pause(self) -> None:
         """May end the call."""
-        if self.pauses + self.overloads == 0 and not self.request.kind.finishes:
-            self.cluster.budget.count(1, 0)
+        if self.pile is None and not self.request.kind.finishes:
+            by_outage = not (self.last_failure and self.last_failure.wait)
+            self.pile = self.cluster.budget.outage if by_outage else self.cluster.budget.overload
+            self.is_surplus = self.pile.count(1, 0) and by_outage
         if (failure := self.last_failure) and failure.wait:
             self.overloads, self.overload_since = self.overloads + 1, self.overload_since or monotonic()
             length = overload_pause(failure.wait, self.overloads)
@@ -162,7 +169,8 @@ class _Call:
         dial_timeout = min(_DIAL_TIMEOUT if self.cluster.reached else _FIRST_DIAL_TIMEOUT, self.database.timeout)
         echo = f"{monotonic_ns():x}"  # which differs between forked processes too, and takes no call of the system
         headers = f"{self.headers}Flotilla-Echo: {echo}\r\n" + ("" if node.given else f"Flotilla-Cluster: {node.cluster}\r\n")
-        asks_first = len(self.body) > LARGE_BODY and not request.kind.finishes and (self.overloads > 0 or self.cluster.budget.is_spent())
+        budget = self.cluster.budget
+        asks_first = len(self.body) > LARGE_BODY and not request.kind.finishes and (self.overloads > 0 or budget.overload.is_spent() or budget.outage.is_spent())
         response = exchange.send(f"/db/{name}/{request.path()}", headers, self.body or None, dial_timeout, asks_first)
         if response.getheader("Flotilla-Echo", echo) != echo:
             raise ConnectionError("the answer is that of another request")
@@ -207,8 +215,8 @@ class _Call:
             self.reply = failure
             if pace := self.pace():
                 pace.note_served()
-            if self.pauses + self.overloads > 0 and not self.request.kind.finishes:
-                self.cluster.budget.count(0, 1)
+            if self.pile:
+                self.pile.count(0, 1)
             return
         self.sent |= attempt.sent
         self.doubt |= failure.outcome is Outcome.UNKNOWN
