@@ -46,6 +46,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A table that is named like a part of a full-text index cannot be written](table-named-like-a-shadow-is-read-only.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
 - [An upload that was on its way can reach the bucket after an erasure](upload-arrives-after-its-erasure.md)
+- [Fixed workers can go on failing for up to a minute after a small burst](workers-prolong-a-small-burst.md)
 
 **Fixed since 0.2.0**
 
@@ -96,6 +97,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [On full disks a database refused every `DELETE`, though two of its nodes could take it](fullest-leader-refuses-deletions.md)
 - [Databases that hung held up the others for minutes](hanging-databases-hold-up-the-others.md)
 - [A snapshot from a history that had ended could pass beside a second restored disk](hearsay-compares-positions-alone.md)
+- [An import lost most of its calls, although no node refused any](import-gives-up-although-nothing-is-refused.md)
 - [The import of a script with `VACUUM` said only "authorization denied"](import-of-a-script-with-vacuum-is-denied.md)
 - [An imported file made a node connect to any address](imported-key-makes-a-node-call-any-address.md)
 - [A node that was joining took another cluster's token, and dropped the actor](joining-node-lets-calls-in-unjudged.md)

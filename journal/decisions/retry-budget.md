@@ -14,8 +14,10 @@ It is stated in [`clients/go/budget.go`](../../clients/go/budget.go), and is the
 |---|---|---|
 | A refusal for overload has `Flotilla-Wait`, in milliseconds. The call waits 0.5 to 1.5 times that, doubling up to 2 s, and returns to the same leader, but for each third attempt, in case that is cut off | Call | Every 503 of 0.2 has `Retry-After`, also during a start, so that cannot mean overload. And a second is too long for a hiccup |
 | The budget is spent once, in each of four seconds on end, more calls were held up than one and a half times the held-up calls that were served | Client | A job of fixed size stops growing at once, and fixed workers are held up as often as they are served. Only an open stream of calls piles up |
+| Calls that an outage holds up are counted apart. If they pile up, only those that then join them are over budget | Client, call | Fixed workers beside a trickle [lost calls for a minute](../bugs/spent-budget-keeps-itself-spent.md) after an outage of 7 s |
+| If no node refuses and no call waits for the write lock, it takes 15 s, and a backlog of 30 s of work | Client | [An import lost most of its calls](../bugs/import-gives-up-although-nothing-is-refused.md) to the client's own line |
 | While it is spent, overload holds a call for 3 s at most | Call | That bounds the backlog. A wait for a leader or a long transaction does not count, and a call that may have been applied goes on to find out |
-| A line for the write lock sheds only if it has grown in four different seconds, and the budget lapses after a minute | Line, client | Otherwise [fixed workers that give up keep it spent](../bugs/spent-budget-keeps-itself-spent.md) |
+| A line for the write lock sheds only if it has grown in four different seconds, and the budget lapses after a minute, or 15 s after calls come at under half the rate that spent it | Line, client | Otherwise [fixed workers that give up keep it spent](../bugs/spent-budget-keeps-itself-spent.md) |
 | A call gives up on arrival if its line would take over 1.5 s | Line | When all waited their 3 s first, 50,000 to 90,000 were waiting at once. Now 6,000 to 25,000 are |
 | The Go client has 1,024 calls at the nodes, and four more reads and writes for each database | Client, database | Without it a burst of batches never healed. TypeScript has 20 for each client, and Python one for each thread |
 | While it is spent, a repeat after overload costs one of its database's successes, or else one goes each second | Database | Attempts fall to little more than one for each call, and a database that is well keeps its own repeats |
@@ -34,12 +36,15 @@ These were reasoned through, and not built.
 | Judge piling up by all of a client's calls | Ten reports a second that pile up vanish beside 200 postings that do not |
 | Judge it for each database | With 1,200 databases, each sees too few calls a second to tell |
 | Give up once a later call has been served | Fixed workers overtake each other all the time |
+| Judge by the number of calls that wait, which fixed workers bound | Shedding bounds it too, so it cannot tell when a burst has ended |
+| Shed only down to the number that waited before the piling up | After a slow rise or a lapse, that number is itself a backlog |
 | Python's own line of four `BEGIN`s | Each of its waiters is a thread, so a process has at most hundreds, against a node's 10,000 connections. Across processes a line does nothing |
 
 ## What it costs
 
-- A program that starts calls faster than they are served for over four seconds now gets errors, where it got its answers late if the backlog cleared within a minute.
-- The budget is the client's. One database's flood or outage spends it, and another database's calls then also give up after 3 s of overload. If it takes all of the Go client's common places, the others have up to 32 calls each at a time, from 256 spare places. With only their own four, a tester's point read waited 7.5 s behind four reports.
+- A program that starts calls faster than they are served for over four seconds now gets errors, if nodes refuse them or they are transactions. It got its answers late if the backlog cleared within a minute.
+- A burst that no node refuses is not shed if it is over within 15 s, or leaves under 30 s of work. That client's new calls then wait behind it, as they did in 0.2.
+- The budget is the client's. One database's flood spends it, and another database's calls then also give up after 3 s of overload. If it takes all of the Go client's common places, the others have up to 32 calls each at a time, from 256 spare places. With only their own four, a tester's point read waited 7.5 s behind four reports. The slowest now took 0.27 s on crowded CPUs, and 0.07 s with places to spare.
 - Calls that wait in `database/sql` for a pool that `SetMaxOpenConns` bounds are outside the budget.
 - A node of 0.2 marks no refusal, so only the lines and the pace for a database that is away apply to it.
 
@@ -56,5 +61,7 @@ Old and new took turns call by call against one node, on busy CPUs. The medians 
 
 All of that comes from reading the usual head of an answer without `http.client`'s parser of mail. The budget by itself changed no time by more than 4%, either way, and in TypeScript by 2%.
 TypeScript's profile is flat: none of the client's own functions has 2% of it, so nothing was tried there.
+
+[The table of loads](../measurements/overloads-that-end.md) was measured before outages and imports got their rules, and has not been repeated at full length.
 
 **Tests.** `drivers.TestTheBudgetOfAllClients` has the cases for all three clients, and `clients/go/budget_test.go` those that need a simulated clock.
