@@ -12,4 +12,6 @@ so each of 240 databases committed once in three seconds. Admission put finishin
 **Fix.** Once that line is 100 ms long, a database with an open transaction goes ahead, for up to four turns after each that it has waited for. Those turns do not count as prompt, or they would hide the shortage of CPU.
 The bound is each database's, so one that keeps a transaction open and floods gets five turns for another's one, and starves nobody. With a shorter line nothing changes.
 
+**Gain.** In two pairs of runs, transactions got 65% of their share for 19%, and 152% for 61%. Batches got no less.
+
 **Test.** `scheduler.TestATransactionGoesAheadOfALongLineForAFewTurns`.

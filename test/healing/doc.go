@@ -7,5 +7,5 @@
 //	go test -v -timeout 0 ./test/healing -full -run 'Heals/reports/burst'
 //
 // That needs root, to give each node 3 GiB, and four or more CPUs that nothing else uses. The load has those that the
-// nodes leave.
+// nodes leave. It first searches for the rates that hold, unless -holds gives them.
 package healing
