@@ -108,6 +108,7 @@ func (x *executor) show(t *tenant, j *job) {
 	if x.txn != nil {
 		w.id = x.txn.listedAs()
 	}
+	j.late = j.late || x.comesLate()
 	if t.suspended.ends(j, w.write) {
 		w.ended = errSuspended
 	} else if x.txn != nil && x.txn.fate.is(endedByOperator) {

@@ -3,6 +3,7 @@ package database
 import (
 	"context"
 
+	"github.com/flotilla-db/flotilla/internal/database/stream"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -11,6 +12,7 @@ type Cancellation struct {
 	sender Origin
 	answer chan cancelledAnswer // of a running call that another attempt could make write
 	idle   *fate                // of a transaction that no call was running in
+	late   bool                 // see job.late
 }
 
 // A cancelledAnswer is what a cancelled attempt was answered.
@@ -39,7 +41,7 @@ func (m *Manager) Cancel(id uint64) (c *Cancellation) {
 	}
 	m.eachCall(func(w *watch) {
 		if w.id == id && id != 0 {
-			if c = (&Cancellation{sender: w.sender}); w.sender != (Origin{}) {
+			if c = (&Cancellation{sender: w.sender, late: w.call.late}); w.sender != (Origin{}) {
 				c.follow(w.call)
 			}
 			w.end(errCancelled)
@@ -68,7 +70,9 @@ func (c *Cancellation) follow(j *job) {
 // IsFinal waits until it can tell that no attempt at the call has committed or will. last is an attempt whose
 // sender has promised to make no other. It may be called once.
 func (c *Cancellation) IsFinal(ctx context.Context, last Origin) bool {
-	if c.sender == (Origin{}) {
+	if c.late {
+		return false
+	} else if c.sender == (Origin{}) {
 		return true
 	} else if c.idle != nil {
 		return c.sender == last && !c.idle.refused.Load()
@@ -77,6 +81,16 @@ func (c *Cancellation) IsFinal(ctx context.Context, last Origin) bool {
 	case a := <-c.answer:
 		return a == interruptionRecorded || a == interrupted && c.sender == last
 	case <-ctx.Done():
+		return false
+	}
+}
+
+// comesLate is for a call that has yet to run: see job.late.
+func (x *executor) comesLate() bool {
+	switch s := &x.stream; s.Ended {
+	case stream.Committed, stream.Mixed, stream.Untold:
+		return s.AsksOutcome(s.Intent(&x.pipeline))
+	default:
 		return false
 	}
 }

@@ -2,6 +2,7 @@ package database
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/database/stream"
@@ -113,5 +114,41 @@ func TestACallAndItsTransactionKeepOneID(t *testing.T) {
 	x.hide(open)
 	if open.listedAs() != 7 {
 		t.Errorf("after its second run, it has left %d open", open.listedAs())
+	}
+}
+
+func TestACancellationIsNotFinalIfAnotherCallHasCommittedItsTransaction(t *testing.T) {
+	for _, test := range []struct {
+		name, begin, key, earlier string
+		late                      []string
+		final                     bool
+	}{
+		{"a read", "BEGIN IMMEDIATE", "", "COMMIT", []string{"COMMIT", endless}, false},
+		{"a write", "BEGIN IMMEDIATE", "", "COMMIT", []string{"COMMIT", runaway, closeStream}, false},
+		{"a key", "BEGIN IMMEDIATE", "k", "COMMIT", []string{"COMMIT", endless}, false},
+		{"a savepoint", "SAVEPOINT s", "", "RELEASE s", []string{"RELEASE s", "COMMIT", endless}, false},
+		{"a rollback that comes too late", "BEGIN IMMEDIATE", "", "COMMIT", []string{"ROLLBACK", endless}, false},
+		{"the first commit", "BEGIN IMMEDIATE", "", "", []string{"COMMIT", endless}, true},
+		{"a rollback twice", "BEGIN IMMEDIATE", "", "ROLLBACK", []string{"ROLLBACK", endless}, true},
+		{"the next transaction", "BEGIN IMMEDIATE", "", "COMMIT", []string{"BEGIN IMMEDIATE", runaway}, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := withTable(t, Options{})
+			c := h.forwarded(test.key)
+			c.expect("ok", test.begin)
+			c.call.Key = ""
+			c.expect("ok", insertTwo)
+			if other := *c; test.earlier != "" {
+				other.expect("ok", test.earlier)
+			}
+			c.send(test.late...)
+			long := endless
+			if slices.Contains(test.late, runaway) {
+				long = runaway
+			}
+			if final := h.cancel(h.awaitActivity(long, false)).IsFinal(t.Context(), forwarder); final != test.final {
+				t.Errorf("final is %v", final)
+			}
+		})
 	}
 }

@@ -33,6 +33,8 @@ type job struct {
 	keyUse  keyUse
 	listing listing
 	opens   *fate // of the transaction that it has begun, and left open
+	// late says that it came to end a transaction which another call has committed, or may have.
+	late bool
 
 	held     bool // for dispatchSafely
 	answered atomic.Bool
