@@ -437,3 +437,33 @@ func TestAReadingThatSeemsRecentRunsNoWithdrawnMigration(t *testing.T) {
 		t.Errorf("it has had %q: %v", had, err)
 	}
 }
+
+// fullLog is a fleet whose directory refuses so many notes.
+type fullLog struct {
+	*fleet
+	refusals atomic.Int32
+}
+
+func (l *fullLog) Open(s topology.System) systemsql.DB {
+	return func(c database.Call, done func(database.Reply)) {
+		if strings.Contains(string(c.Body), "SET migrated") && l.refusals.Add(-1) >= 0 {
+			done(database.Reply{Status: database.NotApplied})
+			return
+		}
+		l.fleet.Open(s)(c, done)
+	}
+}
+
+func TestARestoreWaitsForADirectoryThatItsOwnWriteHasHeldUp(t *testing.T) {
+	f, ctx := startFleet(t), t.Context()
+	f.create("acme", table)
+	must(0, f.submit("1", insert))
+	f.work()
+	f.script("acme", "DELETE FROM libsql_flotilla_migrations")
+	full := &fullLog{fleet: f}
+	full.refusals.Store(4)
+	f.names = directory.New(full)
+	if err := f.Restored(ctx, "acme"); err != nil || len(must(f.Applied(ctx, "acme"))) != 1 {
+		t.Errorf("it lacks the migration: %v", err)
+	}
+}

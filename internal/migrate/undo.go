@@ -2,9 +2,9 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
@@ -98,8 +98,13 @@ func (m *Migrator) Restored(ctx context.Context, database string) error {
 	return err
 }
 
+// notePatience outlasts the seconds for which a large restore fills the log, and the directory's writes are refused.
+const notePatience = 10 * time.Second
+
 func (m *Migrator) forgetSchema(ctx context.Context, database string) error {
-	for range 3 {
+	waiting, cancel := context.WithTimeout(ctx, notePatience)
+	defer cancel()
+	return systemsql.Retry(waiting, func() error {
 		db, err := m.find(ctx, database)
 		if err != nil {
 			return err
@@ -110,6 +115,6 @@ func (m *Migrator) forgetSchema(ctx context.Context, database string) error {
 		if now, err := m.find(ctx, database); err == nil && (now.Noted > db.Noted+1 || now.Noted > db.Noted && now.Schema == db.Schema) {
 			return nil
 		}
-	}
-	return errors.New("the directory does not take the change")
+		return fmt.Errorf("%w: the directory does not take the change", systemsql.ErrNotApplied)
+	})
 }
