@@ -46,7 +46,8 @@ type pass struct {
 	in       *intake
 	database string
 	size     int64
-	finishes bool // it may be a step of a transaction, or has been read in part
+	step     bool // it may be one of a transaction
+	finishes bool // it is a step, or has been read in part
 	came     time.Time
 	turn     int64 // see queue
 	let      chan struct{}
@@ -79,8 +80,8 @@ func (p *pass) queue(bytes int64) {
 }
 
 // enter waits for a body's turn, and returns nil if it is refused.
-func (in *intake) enter(database string, size int64, finishes bool) *pass {
-	p := &pass{in: in, database: database, size: size, finishes: finishes}
+func (in *intake) enter(database string, size int64, step bool) *pass {
+	p := &pass{in: in, database: database, size: size, step: step, finishes: step}
 	in.mu.Lock()
 	if p.queue(size); !in.hasRoom(p) {
 		in.mu.Unlock()
@@ -141,14 +142,14 @@ func (in *intake) next() (first *pass) {
 	}
 	heads := map[string]*pass{}
 	for _, p := range in.line {
-		if head := heads[p.database]; head == nil || p.finishes && !head.finishes {
+		if head := heads[p.database]; head == nil || p.finishes && !head.finishes || p.step && !head.step {
 			heads[p.database] = p
 		}
 	}
 	room := in.scaled(maxInside)
 	inside := sizesOf(in.inside, func(p *pass) bool {
 		head := heads[p.database]
-		return p.finishes || head == nil || !head.finishes
+		return p.step || head == nil || !head.step
 	})
 	for _, p := range in.line {
 		own := inside[p.database]

@@ -255,3 +255,28 @@ func TestBodiesBehindALockKeepOutNeitherItsHolderNorABusyNeighbour(t *testing.T)
 		time.Sleep(maxWait)
 	})
 }
+
+func TestASlowBodyIsNotTakenForAStepOfATransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := intake{cpus: 1}
+		slow := in.enter("a", maxInside, false)
+		time.Sleep(2 * readTime)
+		next := in.enter("a", maxInside, false)
+		next.arrived(maxInside)
+		time.AfterFunc(workTime/2, next.leave)
+		began := time.Now()
+		step := func(where string) {
+			came := time.Now()
+			if in.enter("a", upload, true).leave(); time.Since(came) > 0 {
+				t.Errorf("a step waited %v for the slow body %s", time.Since(came), where)
+			}
+		}
+		time.AfterFunc(workTime/4, func() { step("in line") })
+		if slow.arrived(maxInside); time.Since(began) != workTime/2 {
+			t.Errorf("it went on after %v", time.Since(began))
+		}
+		step("inside")
+		slow.leave()
+		time.Sleep(2 * workTime)
+	})
+}
