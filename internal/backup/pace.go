@@ -9,10 +9,10 @@ import (
 // At the disk's speed a regrouping takes a fifth of a CPU for half a minute, and a busy node has no such slack.
 // So it goes only as fast as it must. See journal/decisions/bucket-requests.md.
 const (
-	// It outruns the packs that come meanwhile by regroupLead, and ends within regroupTime.
+	// Hurried, it outruns the packs that come meanwhile by regroupLead, and ends within regroupTime.
 	regroupLead, regroupTime = 4, regroupPatience * 3 / 4
 	slowestRegrouping        = 4 << 20 // bytes a second
-	// Unless it is hurried, it keeps only this part of that pace.
+	// Otherwise it keeps only this part of that pace, and gives way for as much longer.
 	leisure = 3.0 / 8
 )
 
@@ -38,13 +38,23 @@ func regroupPace(packs []*Pack) *pace {
 	return &pace{bytesPerSecond: rate, next: time.Now()}
 }
 
+func (p *pace) atLeisure() bool { return p != nil && p.hurried != nil && !p.hurried() }
+
+// givesWayUntil takes the time at which a hurried regrouping stops giving way.
+func (p *pace) givesWayUntil(hurried time.Time) time.Time {
+	if p.atLeisure() {
+		return hurried.Add(time.Duration(float64(regroupPatience)/leisure) - regroupPatience)
+	}
+	return hurried
+}
+
 // wait returns when the bytes before these have had their time, or ctx has ended.
 func (p *pace) wait(ctx context.Context, bytes int64) {
 	if p == nil {
 		return
 	}
 	rate := p.bytesPerSecond
-	if p.hurried != nil && !p.hurried() {
+	if p.atLeisure() {
 		rate *= leisure
 	}
 	p.mu.Lock()

@@ -301,7 +301,7 @@ func (s *Spool) find(ctx context.Context, p *part) error {
 
 func (s *Spool) readPart(ctx context.Context, p part) (io.ReadCloser, error) {
 	p.pace.wait(ctx, p.Size)
-	from := store.Store(spoolStore{on: s.SpoolDisk, until: p.until})
+	from := store.Store(spoolStore{on: s.SpoolDisk, until: p.pace.givesWayUntil(p.until)})
 	if p.archived {
 		from = s.archive.store
 	}

@@ -19,7 +19,7 @@ const slice = 256 << 10
 // worthEvicting is the size of a section that shares few pages with others.
 const worthEvicting = 32 << 10
 
-// The writing or sending of a pack gives way for packPatience, and a regrouping for regroupPatience. The rest is
+// The writing or sending of a pack gives way for packPatience, and a hurried regrouping for regroupPatience. The rest is
 // done flat out, or a node that has no slack would fall ever further behind.
 const packPatience, regroupPatience = time.Second, 2 * time.Minute
 
