@@ -50,6 +50,10 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since 0.2.0**
 
+- [`query cancel` succeeded for a late `COMMIT` whose transaction had committed](cancel-of-a-late-commit-succeeds.md)
+- [A large restore in place ended in `OUTCOME_UNKNOWN` with no fault](large-restore-ends-unknown.md)
+- [A slow body passed for a step of a transaction](slow-body-passes-for-a-step.md)
+- [A regrouping at leisure stopped giving way to the tenants](slow-regrouping-stops-giving-way.md)
 - [Beside other work in an overload, a transaction waited in line for each of its steps](transaction-waits-in-line-for-each-step.md)
 - [`/metrics` took over a second whenever the cluster's verdict was slow](scrape-waits-for-a-slow-verdict.md)
 - [After a pause of 4 ms, a full node's rounds stayed long](lone-worker-keeps-the-turns.md)
