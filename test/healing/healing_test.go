@@ -116,12 +116,14 @@ func awaitHealing(t *testing.T, tr *trial, usual []*stream) {
 	ended := time.Now()
 	for _, s := range usual {
 		// If what holds was measured in a slow moment, even those few calls are long in coming.
+		// That time is only for the proof: no call that begins in it may fail.
 		patience := harness.Patience
 		if s.holds > 0 {
 			patience += time.Duration((fewest + 1) / (usualShare() * s.holds) * float64(time.Second))
 		}
 		for err := s.hasHealed(ended); err != nil; err = s.hasHealed(ended) {
-			if time.Sleep(200 * time.Millisecond); time.Since(ended) > patience || tr.Crashed() {
+			failsLate := windowOf(s.record(), ended.Add(harness.Patience), time.Now()).failure != nil
+			if time.Sleep(200 * time.Millisecond); time.Since(ended) > patience || failsLate || tr.Crashed() {
 				t.Fatalf("the cluster has not healed: %v", err)
 			}
 		}
