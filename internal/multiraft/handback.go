@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/format"
-	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
@@ -97,14 +96,6 @@ func (e *Engine) receiveInvite(g *group, p *peers.Peer, it wire.Item, invite wir
 func (e *Engine) hasTimeToSpare() bool {
 	backlog := e.Lagged() && e.files.Patience() == 0
 	return !e.load.Short() && !backlog
-}
-
-// lastOnCPU is [Stats.LastOnCPU].
-func (e *Engine) lastOnCPU() bool {
-	own := e.load.Usage()
-	return !load.Spare(own) && !slices.ContainsFunc(e.peers.All(), func(p *peers.Peer) bool {
-		return p.Mate && p.View().Reachable && p.Usage().CPU >= own.CPU
-	})
 }
 
 func (e *Engine) receiveAccept(g *group, from uint64) {

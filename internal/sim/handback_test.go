@@ -91,13 +91,3 @@ func TestANodeThatIsShortOfCPUAcceptsNoBusyLeader(t *testing.T) {
 		s.until("c to lead", leads)
 	})
 }
-
-func TestANodeKnowsWhetherItIsTheLastOnCPU(t *testing.T) {
-	performSeed(t, 0, func(s *scene) {
-		s.c.overloaded = true
-		s.until("c to be the last", func() bool { return s.c.stats().LastOnCPU && s.c.stats().ShortOfCPU })
-		s.a.overloaded = true
-		s.run(3 * time.Second)
-		s.check(!s.a.stats().LastOnCPU && !s.c.stats().LastOnCPU, "one of two that are as short takes itself for the last")
-	})
-}

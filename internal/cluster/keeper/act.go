@@ -72,16 +72,14 @@ const supplierRest = 2 * time.Second
 // supplies reports whether a node of a busy cell will be catching up for longer than that.
 func (r *round) supplies() bool {
 	return r.busy() && slices.ContainsFunc(slices.Collect(maps.Values(r.reports)), func(report *survey.Report) bool {
-		return report.Refilling(len(r.Cell)) && report.Stats.RecoveryLeft > 2*supplierRest
+		return report.Stats.Recovering > maxMoves*len(r.Cell) && report.Stats.RecoveryLeft > 2*supplierRest
 	})
 }
 
 // pressed reports whether a busy cell has better use for its CPU than to even out the quiet leaders: it is a
 // node short, or this node is about to shed load.
 func (r *round) pressed() bool {
-	short := slices.ContainsFunc(r.Cell, func(n *placement.Node) bool {
-		return (!n.Up || n.Shy || r.catchesUp(n)) && !n.Leaving
-	})
+	short := slices.ContainsFunc(r.Cell, func(n *placement.Node) bool { return (!n.Up || n.Shy) && !n.Leaving })
 	return r.busy() && (short || !r.shed && r.Overloaded())
 }
 

@@ -230,14 +230,13 @@ func (r *round) assess() {
 		r.node(name)
 	}
 	databases, leaderless := 0, 0
-	needed := r.reports[r.Self.Name].Stats.ShortOfCPU || survey.ShortOfCPU(r.reports)
 	for _, n := range r.Cell {
 		r.checkDead(n)
 		if report := r.reports[n.Name]; report != nil {
 			// A node that is catching up would make a poor leader, and its figures are not yet true. But that
-			// takes minutes at peak, so while the others are short of CPU it gets the databases that it has level.
+			// takes minutes at peak, so while calls are refused it gets the databases that it has level.
 			refused := r.timing.refused(r.now, n.Name, report.Refusing)
-			n.Shy = n.Shy || refused || report.Warming || r.catchesUp(n) && !needed ||
+			n.Shy = n.Shy || refused || report.Warming || r.catchesUp(n) && !survey.ShortOfCPU(r.reports) ||
 				report.Stats.Replaying > shyReplays
 			databases += report.Census.Databases
 			leaderless += max(0, report.Stats.Leaderless-report.Stats.Unavailable)
@@ -251,7 +250,7 @@ func (r *round) assess() {
 
 func (r *round) catchesUp(n *placement.Node) bool {
 	report := r.reports[n.Name]
-	return report != nil && (report.Refilling(len(r.Cell)) || report.Stats.RecoveryBytes > shyBytes)
+	return report != nil && (report.Stats.Recovering > maxMoves*len(r.Cell) || report.Stats.RecoveryBytes > shyBytes)
 }
 
 // checkDead marks a node as leaving once nobody in the cell has heard from it for DeadAfter,
@@ -402,5 +401,5 @@ func (r *round) updatePenalty() {
 			relief = relief || !report.Refusing
 		}
 	}
-	r.survey.UpdatePenalty(r.now, r.reports[r.Self.Name], len(r.Cell), relief)
+	r.survey.UpdatePenalty(r.now, r.reports[r.Self.Name].Stats.Load, relief)
 }

@@ -46,22 +46,3 @@ func TestANodeThatReturnsAtPeakLeadsWhatItHasLevel(t *testing.T) {
 		}
 	}
 }
-
-func TestANodeThatIsBeingRefilledRelievesOneThatHasYetToRefuse(t *testing.T) {
-	a, b := &placement.Node{Name: "a", Up: true, Load: 3000}, &placement.Node{Name: "b", Up: true}
-	r := &round{
-		Keeper: &Keeper{Env: &env.Env{Host: allUp{}}, timing: newTiming(time.Hour)},
-		View:   placement.View{Self: a, Cell: []*placement.Node{a, b}}, view: &members.View{Topology: new(topology.Topology)},
-		reports: map[string]*survey.Report{
-			"a": {Stats: multiraft.Stats{ShortOfCPU: true}, Census: survey.NewCensus()},
-			"b": {Stats: multiraft.Stats{Recovering: 200, RecoveryBytes: 1 << 30}, Census: survey.NewCensus()},
-		},
-	}
-	r.assess()
-	if moves := r.Shed([]*placement.Group{{Leading: true, Load: 100, Voters: r.Cell}}, 1); len(moves) == 0 {
-		t.Error("it is given nothing")
-	}
-	if b.Load = a.Load; !r.pressed() {
-		t.Error("it is given quiet databases too, which relieve nobody")
-	}
-}

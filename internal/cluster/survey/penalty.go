@@ -3,15 +3,14 @@ package survey
 import (
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/placement"
 )
 
-// Equal shares of the load suit only equal machines. So a node counts its load for more, for as long as it is worse off than
-// its cell mates and no longer: what it is spared, they must do. While it turns calls away and a mate does not, that grows until
-// balancing has taken enough. When all are overloaded nothing moves: elections would only add to the work.
+// Equal shares of the load suit only equal machines. So a node that turns calls away while a cell
+// mate does not counts its load for more and more, until balancing has taken enough of it. When all
+// are overloaded nothing moves: elections would only add to the work.
 const (
 	// A node is refusing when it turns away more than this share of its calls, and more than fewRefusals
 	// a second. While a disk stalls there are few calls, and a handful must not skew the cell for minutes.
@@ -19,10 +18,8 @@ const (
 	// penaltyGrowth is slow beside loadLasts and loadSettles, during which it goes on growing.
 	penaltyGrowth = 0.07 // a second
 	maxPenalty    = 3
-	// It decays by 1/e in penaltyFades. On a node that is still the cell's last that takes penaltyLasts, or it would soon refuse again.
-	penaltyFades, penaltyLasts = 15 * time.Second, 10 * time.Minute
-	// A refill takes about as much of a node's CPU as half a share of the calls.
-	refillPenalty = 1
+	// penaltyFades is slow because the relief hides its own cause. It decays by 1/e in this time.
+	penaltyFades = 10 * time.Minute
 	// A node that refuses calls counts for at least refusingLoad times any mate that could take some.
 	refusingLoad = 1.2
 )
@@ -45,8 +42,6 @@ func weighRefusals(cell []*placement.Node, reports map[string]*Report) {
 
 // penalty is how much more a call costs this node than it should. The zero value is none.
 type penalty struct {
-	refilling atomic.Bool
-
 	mu    sync.Mutex
 	extra float64
 	// before is what extra was when the node began to refuse.
@@ -59,14 +54,11 @@ type penalty struct {
 func (h *penalty) read() (extra float64, refusing bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.refilling.Load() {
-		return max(h.extra, refillPenalty), h.refusing
-	}
 	return h.extra, h.refusing
 }
 
 // update takes the total of refused calls, the calls a second that the node accepts, and whether
-// its mates are better off.
+// a mate could take some of them.
 func (h *penalty) update(now time.Time, refused uint64, load float64, relief bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -75,11 +67,7 @@ func (h *penalty) update(now time.Time, refused uint64, load float64, relief boo
 	h.at, h.refused = now, refused
 	switch {
 	case !h.refusing:
-		fades := penaltyFades
-		if relief {
-			fades = penaltyLasts
-		}
-		h.extra *= math.Exp(-elapsed.Seconds() / fades.Seconds())
+		h.extra *= math.Exp(-elapsed.Seconds() / penaltyFades.Seconds())
 		h.before = h.extra
 	case relief:
 		growth := 1 + penaltyGrowth*min(elapsed, Interval).Seconds()
@@ -89,16 +77,7 @@ func (h *penalty) update(now time.Time, refused uint64, load float64, relief boo
 	}
 }
 
-// UpdatePenalty takes this node's report, the size of its cell, and whether a mate could take some of its calls.
-func (sv *Survey) UpdatePenalty(now time.Time, own *Report, cell int, relief bool) {
-	sv.penalty.refilling.Store(own.Refilling(cell))
-	sv.penalty.update(now, sv.overloads(), own.Stats.Load, relief && (own.Refusing || own.isLast()))
+// UpdatePenalty takes the calls a second that the node accepts, and whether a mate could take some.
+func (sv *Survey) UpdatePenalty(now time.Time, load float64, relief bool) {
+	sv.penalty.update(now, sv.overloads(), load, relief)
 }
-
-// isLast reports whether a node would be the first to refuse calls. It can tell that only of itself.
-func (r *Report) isLast() bool {
-	return r.Stats.LastOnCPU || r.overloaded() || r.Stats.Saturated || r.Stats.Lagged
-}
-
-// Refilling reports whether a node of a cell of some size lacks more replicas than the balancer's moves would account for.
-func (r *Report) Refilling(cell int) bool { return r.Stats.Recovering > MaxOrder*cell }

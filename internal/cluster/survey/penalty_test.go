@@ -3,8 +3,6 @@ package survey
 import (
 	"testing"
 	"time"
-
-	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 func TestPenaltyGrowsOnlyWhileAMateCouldHelp(t *testing.T) {
@@ -60,42 +58,5 @@ func TestTheFirstNodeToMeetAGeneralOverloadKeepsNoPenalty(t *testing.T) {
 	}
 	if extra, _ := h.read(); extra != 0 {
 		t.Errorf("it keeps %v", extra)
-	}
-}
-
-func TestANodeIsSparedOnlyWhileItIsWorseOff(t *testing.T) {
-	type stats = multiraft.Stats
-	for name, c := range map[string]struct {
-		own         stats
-		least, most float64
-	}{
-		"it has CPU to spare, or a mate has less": {stats{}, 0, 0.05},
-		"it is still the last":                    {stats{LastOnCPU: true}, 0.5, 1},
-		"its disk has all the work that it can":   {stats{Saturated: true}, 0.5, 1},
-		"it is being refilled":                    {stats{Recovering: 3000}, 1, 1},
-		"it gets a few large replicas":            {stats{Recovering: 8, RecoveryBytes: 1 << 30}, 0, 0.05},
-	} {
-		now, refused := time.Unix(1e9, 0), uint64(0)
-		sv := &Survey{overloads: func() uint64 { return refused }}
-		live := func(seconds int, refusals uint64, own stats) (extra float64) {
-			own.Load = 3000
-			for range seconds {
-				now, refused = now.Add(time.Second), refused+refusals
-				report := &Report{Stats: own}
-				_, report.Refusing = sv.penalty.read()
-				sv.UpdatePenalty(now, report, 5, true)
-			}
-			extra, _ = sv.penalty.read()
-			return extra
-		}
-		if extra := live(10, 500, stats{}); extra < 0.6 {
-			t.Fatalf("ten seconds of refusing alone gave %v", extra)
-		}
-		if extra := live(60, 0, c.own); extra < c.least || extra > c.most {
-			t.Errorf("%s: after a minute %v is left", name, extra)
-		}
-		if extra := live(60, 0, stats{}); extra > 0.05 {
-			t.Errorf("%s: a minute after that has ended, %v is left", name, extra)
-		}
 	}
 }

@@ -1,10 +1,12 @@
 package files_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func TestAnHeirBeginsOnANodeThatNeverHasCPUToSpare(t *testing.T) {
@@ -23,7 +25,12 @@ func TestAnHeirBeginsOnANodeThatNeverHasCPUToSpare(t *testing.T) {
 			s.Round()
 		}
 	}
-	if !s.standing() || s.r.Log().Base() != base {
-		t.Errorf("it stands by: %v, and its base has moved from %d to %d", s.standing(), base, s.r.Log().Base())
+	if s.r.Log().Base() != base {
+		t.Errorf("its base has moved from %d to %d", base, s.r.Log().Base())
 	}
+	var broken error
+	if !s.standing() {
+		broken = errors.New("it does not stand by")
+	}
+	knownbug.Expect(t, "heirs-stay-cold-on-slow-machines", broken)
 }

@@ -1,9 +1,6 @@
 package files
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // A busy file whose replica may lead soon stands by: see [pages.Store.StandBy]. That begins with one sweep of
 // the disk, or else at a checkpoint, which has all the hot pages in hand. A busy leader that began without gets such a sweep too.
@@ -19,9 +16,6 @@ const (
 	minWarmed = 256 << 10
 	// A sweep that has led to nothing is not tried again for sweepAgain.
 	sweepAgain = 5 * time.Second
-	// An heir waits for CPU to spare for heirPatience at most. A slow machine has none for as long as its load lasts, and a
-	// cold takeover costs it far more.
-	heirPatience = 8 * time.Second
 	// Until a hot file knows which pages are hot, deltas of one part in sampleShare of the database tell: see [pages.Rehearsal.Expect].
 	sampleShare = 256
 	// So many jobs may run at once, and so many of them may be sweeps. They are beside all others, since they would
@@ -46,8 +40,6 @@ type standby struct {
 	// coldHead says that a head has been opened without it.
 	coldHead bool
 	sweepAt  time.Duration
-	// namedAt is since when its replica has been the heir, and not swept.
-	namedAt time.Duration
 }
 
 // Prepare says that a follower may lead soon. For a while its file then stands by, as an heir's does, and ahead of those.
@@ -98,7 +90,6 @@ func (s *Scheduler) standbyStep() int64 { return min(maxStandbyStep, s.limits.Pe
 func (f *File) reviewStandby() {
 	if f.owner.Heir() || f.s.loop.Since(f.changedAt) > preparedFor { // it then costs no work
 		f.heirAt = f.s.loop.Now()
-		f.standby.namedAt = cmp.Or(f.standby.namedAt, f.heirAt)
 	} else if f.standsBy() && f.owner.Role() != Leader && !f.prepared() && f.s.loop.Since(f.heirAt) > preparedFor {
 		f.store.StandDown()
 	}
@@ -133,8 +124,7 @@ func (f *File) wantsStandby() bool {
 		return f.mayBeginStandby()
 	}
 	hotFileKnows, deltasTell := f.unfolded > f.pending, f.pending > f.size/sampleShare
-	waits := s.load.ShortLately() && (b.namedAt == 0 || s.loop.Since(b.namedAt) < heirPatience)
-	return (hotFileKnows || deltasTell) && !waits && !s.impatient() && f.mayBeginStandby()
+	return (hotFileKnows || deltasTell) && !s.load.ShortLately() && !s.impatient() && f.mayBeginStandby()
 }
 
 // standbyRank puts steps before sweeps, and the prepared before the rest. Among sweeps the small go first, since a
