@@ -74,3 +74,18 @@ Another model, which wrote none of it, read the tests from 26ee1cc3 to d1033cdf.
 **Chance.** `test/healing` passed once on eight CPUs that it shared with other builds and tests. Its slowest call took 14 s, of the 60 allowed.
 It needs three calls as proof, and at the rate that it had measured those came 7 s apart. So its patience now adds the time that they take to come.
 `TestTheBudgetOfAllClients` passed twice there. **It still counts on** a client's not being stopped for seconds, since the budget goes by the real clock.
+
+## The last fixes
+
+A third model, which wrote none of them, read the tests from d1033cdf to 87535b12.
+
+| Change | Verdict |
+|---|---|
+| `TestCallsThatGiveUpDoNotKeepTheBudgetSpent` has bursts in place of an outage | Stricter. Its old case moved to `TestFixedWorkersThatANodeRefusesLoseNoCallToAnOutage`, which allows no failure. The small burst keeps the old bound, outside the expected failure: without the budget's lapse, workers failed for 163 s of the 60 allowed |
+| `test/healing` adds the time of four calls to its patience | **Was weaker, and is mended.** Calls could go on failing in that time. Now none that begins in it may. A slow load's three calls of proof may still come later than before. No run has reached that time |
+| `test/healing` measures all loads after it has added them, and shows an open bug | As strict. The share that it checks there is new, and passes either way |
+| With `-full`, it searches for the rate that holds | Another workload, so its figures do not compare with earlier ones. The bars are the same, and "normal" is stricter, since calls that met the trouble no longer raise it. This was read, and not run |
+| The tests of regroupings, regions and the grace for a slow disk | Stricter |
+
+**Chance.** None was found. Most new tests run on a fake clock, and those nearest to a race passed ten times each. The small burst gave 54 s in each of the eight runs that were read.
+`TestARestoreWaitsForADirectoryThatItsOwnWriteHasHeldUp` **counts on** five attempts' fitting into the product's 10 s. The whole test takes under one, with `-race`.
