@@ -77,7 +77,7 @@ It needs three calls as proof, and at the rate that it had measured those came 7
 
 ## The last fixes
 
-A third model, which wrote none of them, read the tests from d1033cdf to 87535b12.
+A third model, which wrote none of them, read the tests from d1033cdf to dfe535af.
 
 | Change | Verdict |
 |---|---|
@@ -86,6 +86,7 @@ A third model, which wrote none of them, read the tests from d1033cdf to 87535b1
 | `test/healing` measures all loads after it has added them, and shows an open bug | As strict. The share that it checks there is new, and passes either way |
 | With `-full`, it searches for the rate that holds | Another workload, so its figures do not compare with earlier ones. The bars are the same, and "normal" is stricter, since calls that met the trouble no longer raise it. This was read, and not run |
 | The tests of regroupings, regions and the grace for a slow disk | Stricter |
+| Two fixes were undone in dfe535af | Three tests went with the code that they came with. `TestAnHeirBeginsOnANodeThatNeverHasCPUToSpare` is **weaker, and says so**: standing by is an expected failure, and the base is still asserted |
 
 **Chance.** None was found. Most new tests run on a fake clock, and those nearest to a race passed ten times each. The small burst gave 54 s in each of the eight runs that were read.
 `TestARestoreWaitsForADirectoryThatItsOwnWriteHasHeldUp` **counts on** five attempts' fitting into the product's 10 s. The whole test takes under one, with `-race`.
