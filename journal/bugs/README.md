@@ -21,6 +21,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [One fork by time lacked a write that had been acknowledged 11 ms earlier](fork-by-time-once-lacked-a-write.md)
 - [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
 - [After db.Exec("BEGIN"), Go's pool can give the next statement to another connection](go-pool-parts-a-statement-from-its-begin.md)
+- [Heirs stay cold on machines that never have CPU to spare](heirs-stay-cold-on-slow-machines.md)
 - [A key cannot see all that its work does](key-cannot-see-all-of-its-work.md)
 - [A migration can run although the application has run its SQL by itself](later-file-repeats-what-an-application-ran.md)
 - [In an overload of writes, reports get almost no CPU, and some refusals take seconds](mixed-overload-starves-reports.md)
@@ -57,7 +58,6 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [Beside other work in an overload, a transaction waited in line for each of its steps](transaction-waits-in-line-for-each-step.md)
 - [`/metrics` took over a second whenever the cluster's verdict was slow](scrape-waits-for-a-slow-verdict.md)
 - [After a pause of 4 ms, a full node's rounds stayed long](lone-worker-keeps-the-turns.md)
-- [Heirs stayed cold on machines that never have CPU to spare](heirs-stay-cold-on-slow-machines.md)
 - [A call of the Go client could wait out its minute with no attempt under way](call-waits-out-its-timeout-after-a-dropped-attempt.md)
 - [One tenant's large rows had its neighbours' refused](intake-shuts-out-a-neighbour.md)
 - [On a busy core, a cold database read two pages in three singly](regions-turn-themselves-off.md)

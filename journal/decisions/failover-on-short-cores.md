@@ -21,7 +21,7 @@ Full size, one audited run of cb8af137, with 0.7% stolen by the host. Faults cam
 
 † With the short rounds below.
 
-- **[Cold heirs](../bugs/heirs-stay-cold-on-slow-machines.md) made the first two**, and are mended.
+- **[Cold heirs](../bugs/heirs-stay-cold-on-slow-machines.md) made the first two.** Their fix was undone.
 - **The rest is a chain.** From the pre-vote to the first commit there are sixteen hops and eight syncs, since each vote and entry waits for keepers. Each step takes a round, and a survivor's rounds take 5 to 15 ms.
 - **The 1,120 quiet elections were a wrong guess.** A survivor wins under ten in the first half second, and they show as about 2% of its CPU over the next three.
 - **Four such nodes have next to nothing to spare.** They rested for 0 to 10% of the time, so any hitch is slow to drain. One collection took 0.4 to 4 s.

@@ -26,6 +26,9 @@ A file's byte now counts for 0.4 of an entry's, as [it once did](returning-under
 
 ## One rule for sparing a node
 
+**This rule lost.** It was built in 4438a9c6, and removed in dfe535af. On five rented machines with full cores, builds with it [handed over more leaders and refused more writes](../measurements/five-machines-of-0.3.md#the-builds-side-by-side).
+We take it that a node got its calls back within 15 s, refused again, and that each move cost a cold leader on a full core. So a penalty again fades in ten minutes, and a node that is being refilled gets its whole share. The figures under "With all of it" had the rule.
+
 A node counts its calls for more **for as long as it is worse off than its mates**. What it is spared, they must do.
 
 | It | Its calls count |

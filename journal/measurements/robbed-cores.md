@@ -46,3 +46,50 @@ The import took 77 s, with the making of its seeds: half of the databases were i
 - **`begin`:** 2,215 writes were refused and 21,284 dropped, over 10 s. Pages from files, the kernel's files, switching between threads and handshakes took 159 µs a write, against 44 in the steady phase.
 
 So each node must be given less to do, and a write fewer places at which to wait.
+
+## After it
+
+**The nodes still compute, and every steady bar is missed.** A write's CPU fell by [about 4%](../decisions/dropped-prefetches.md), against an aim of 20. [Shorter rounds](../decisions/cell-pace.md) took a fifth from its wait at a smaller size.
+A sudden start on used firms [no longer fails writes](../decisions/sleeping-pages.md#results) where the nodes hold the load. A kill [still misses](../decisions/failover-on-short-cores.md).
+
+This is the first table's steady phase again, for 55 s at dfe535af, with nothing stolen by the host. By then the machine had [become slower](#the-long-runs-missed-on-a-machine-that-had-become-slower), so it shows nodes past their limit, and does not compare the builds.
+
+| | Steady |
+|---|---|
+| Acknowledged a second, of 15,000. The limit is 75,000 | 13,070 |
+| The typical write, and the slowest 1%, ms. The limit is 2 | 133, refused |
+| CPU for an acknowledged write, refusals included, µs. The limit is 50 | 280 |
+| **Computing**, % of the nodes' time; of that, the turn; HTTP, routing and schedulers | 53.4; 25.3; 14.5 |
+| **Sending**; **on disk** | 14.7; 3.7 |
+| **Waiting** for the core; idle, nearly all with the disk at work | 26.2; 2.1 |
+| The idlest node and the busiest, % idle | 3.3, 1.5 |
+
+No node was last: all were full. What stands in the way is that a write costs four times its limit, [in no one place](counting-a-write.md), so a robbed node has about 5% to spare on a fast day, and none on a slow one.
+
+### The long runs missed, on a machine that had become slower
+
+Ten robbed minutes with backup were begun on the first machine, at e88c968a. **They refused 13% of the writes,** and were ended after 500 s, unaudited. The host took nothing. A second run, at dfe535af, was no better in its first 90 s.
+So four clusters of three robbed nodes ran there at once, each with 9,000 writes a second for 75 s on 240 busy firms of full size. All passed their audits.
+
+| | 26ee1cc3 | With backup | dfe535af | With backup |
+|---|---|---|---|---|
+| p50, ms | 208 | 221 | 91 | 126 |
+| Refused, of 675,000 | 69,150 | 95,515 | 35,473 | 47,458 |
+
+The old build, which had held that load two hours earlier, now failed worse than the new. The four also slowed each other, so this does not say how much slower the machine was, nor why.
+**Refusing makes robbed nodes slower still:** the port, routing and the schedulers then took about 60 µs a write in the long run, against 34 in the first table. 30,000 a second with backup was run only [on three nodes](../decisions/backup-beside-the-load.md#the-bars-are-not-shown), and missed.
+
+### What it costs elsewhere
+
+94e788b1 and d1033cdf ran alternately on another machine of 32 cores, whose host took under 0.5%. Three secure reference nodes had a tenth of the size, and each rate ran for 15 s. All audits passed.
+
+| p50; p99, ms | 94e788b1 | d1033cdf |
+|---|---|---|
+| 600 writes/s, which stands for 1,000 | 3.2, 3.2, 3.2; 12, 8.4, 8.3 | 2.9, 3.0, 3.0; 8.3, 8.1, 8.2 |
+| 3,000 | 4.6, 4.2, 4.2; 19, 9.2, 8.8 | 3.8, 3.9, 3.9; 6.8, 7.4, 7.1 |
+| 300 interactive transactions | 7.7, 7.9, 7.6; 20, 15, 14 | 6.8, 7.5, 7.4; 13, 14, 13 |
+| 1,000 | 11.3, 10.6, 10.4; 38, 25, 21 | 9.6, 10.4, 9.9; 23, 22, 21 |
+| 15,000 reads | 1.2, 1.3, 1.2; 3.9, 4.1, 3.2 | 1.1, 1.2, 1.2; 2.7, 3.1, 3.3 |
+| 60,000 writes on five nodes of four CPUs, in memory | 6.0, 6.3, 5.8; 15, 15, 13 | 9.0, 5.7, 5.9; **237**, 13, 13 |
+
+The run with 237 was the one in which the machine's CPUs waited longest for their host, 15 s. The wide shape was left out there by a slip. It has only [single pairs](../decisions/cell-pace.md#what-it-costs-elsewhere), in which it was no worse.

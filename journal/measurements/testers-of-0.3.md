@@ -11,6 +11,25 @@ The finds have their pages in [bugs/](../bugs/README.md). This page keeps the re
 | libSQL's clients, the console, TLS | 13 | 152,843 calls through 256 faults, directly, behind HAProxy and nginx, and in Chromium. 470 renewals of the certificate |
 | Rescues, upgrades and full disks, with the feed on | 12 | 185,000 writes in 200 rounds. Its checker excused lost writes in most rounds with a rescue or a restore |
 
+## On the work for speed and against overload
+
+| Part | Finds | What held |
+|---|---|---|
+| Admission and the clients' budget | 4, all new refusals or waits | Three audited bursts of about 28,000 operations through all three clients, with faults, two of them behind nginx; a flood of 86,115 |
+| Kept pages, the log, refills, the port | 1, also in the older build | 75,000 writes and 1,000 wakes against SQLite models, through kills, wipes, power losses, full disks and rot; 17,533 fragmented requests over TLS |
+| Backup | 1, also in the older build | Six runs with faults: every export, fork and recovery that exited 0 was exact. About 35 erasures left nothing, and about 100 snapshots of the bucket had what the lag promised |
+
+None ran at full size, and the fixes for their finds have had no tester. Their leads:
+
+- On full disks a database with a feed answers `SQLITE_FULL`, where the guarantees say `NOT_APPLIED`, and the recorder's judge rejects that.
+- One run with reboots, wipes and full disks ended with five listed gaps in the backup. Four restores were refused, three of them soon after a loss of power.
+- Packs that have been uploaded count against the spool, so an outage of the bucket may get only three eighths of its room.
+- Repeating an import restores a size limit that has since been set to 0.
+- A sleeping leader's kept pages are counted without the tables that a large write has left.
+- One tenant's flood of reports had 2 of 7 of a neighbour's reads of 150 ms refused, against none before.
+- In a new cluster of five, pause one node for 2.5 s and then cut two others off: the root stayed down, waiting for witnesses, although three nodes were connected.
+- Not tried: `Expect` over TLS, stock clients and mixed versions under overload, and faults while the log fills a segment or a base is saved slowly.
+
 ## On the fixes
 
 | Part | Finds | What held |
