@@ -52,7 +52,7 @@ So each node must be given less to do, and a write fewer places at which to wait
 **The nodes still compute, and every steady bar is missed.** A write's CPU fell by [about 4%](../decisions/dropped-prefetches.md), against an aim of 20. [Shorter rounds](../decisions/cell-pace.md) took a fifth from its wait at a smaller size.
 A sudden start on used firms [no longer fails writes](../decisions/sleeping-pages.md#results) where the nodes hold the load. A kill [still misses](../decisions/failover-on-short-cores.md).
 
-This is the first table's steady phase again, for 55 s at dfe535af, with nothing stolen by the host. By then the machine had [become slower](#the-long-runs-missed-on-a-machine-that-had-become-slower), so it shows nodes past their limit, and does not compare the builds.
+This is the first table's steady phase again, for 55 s at dfe535af. It passed its audit, and the host took 0.2%. By then the machine had [become slower](#the-long-runs-missed-on-a-machine-that-had-become-slower), so it shows nodes past their limit, and does not compare the builds.
 
 | | Steady |
 |---|---|
