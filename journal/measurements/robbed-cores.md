@@ -49,8 +49,35 @@ So each node must be given less to do, and a write fewer places at which to wait
 
 ## After it
 
-**The nodes still compute, and every steady bar is missed.** A write's CPU fell by [about 4%](../decisions/dropped-prefetches.md), against an aim of 20. [Shorter rounds](../decisions/cell-pace.md) took a fifth from its wait at a smaller size.
+**The nodes still compute, and every steady bar is missed.** A write's CPU fell by [about 4%](../decisions/dropped-prefetches.md) at a fixed pace and a small size, against an aim of 20, and no fall shows at full size. [Shorter rounds](../decisions/cell-pace.md) took a fifth from its wait at a smaller size.
 A sudden start on used firms [no longer fails writes](../decisions/sleeping-pages.md#results) where the nodes hold the load. A kill [still misses](../decisions/failover-on-short-cores.md).
+
+### Against 94e788b1
+
+The two ran alternately at full size on another machine of 32 cores, and all six audits passed. The host took nothing from the nodes' CPUs, but for †: 1.7% there, and the machine's CPUs waited for 507 s in all.
+d1033cdf still had [two changes that were then undone](five-machines-of-0.3.md#the-builds-side-by-side), both of which act after a kill. **So its rows on the kill are not of the present build.** The firms had about two and a half minutes of load before `begin`, and not five.
+
+    flotilla bench month-end --reference --secure --warm-up 15s --phases steady@15000/45s,kill@15000/10s,begin@15000/20s,steady@30000/10s,steady@40000/20s
+
+| | 94e788b1 | d1033cdf | Bar |
+|---|---|---|---|
+| Robbed, steady: p50, ms | 33, 33†, 28 | 29, 29, 22 | |
+| p99 | 129, 92†, 72 | **118, 106**, 58 | 60 |
+| Refused | 0, 0†, 0 | 7, 23, 0 | |
+| Robbed, `begin`: failed | 25,877, 49,572†, 3,511 | 0, 0, 0 | None |
+| Every 10 s holds from, s | never, never†, 6 | 1, 1, 1 | 5 |
+| Robbed, a kill: writes again, ms | 597, 814†, 719 | **584**, 299, **311** | 300 |
+| p99 of the worst 10 s, with the node's return | 215, failed†, 276 | **failed, failed, 216** | 150 |
+| Refused | 0, 10,100†, 0 | 4,348, 6,770, 5 | |
+| Whole cores, 30,000/s: p99 | 283, failed†, 96 | 206, 116, 173 | |
+| Refused | 0, 16,073†, 0 | 835, 0, 565 | |
+| 40,000/s: acknowledged a second | 34,206, 17,679†, 39,781 | 35,707, 39,894, 39,050 | |
+| CPU for a write, µs | 144, 263†, 121 | **137, 120, 124** | 0.8 of the old |
+
+**Near its limit the new build refuses where the old one queued,** in a few writes of the steady phase, at 30,000/s, and by the thousand when a killed node returns. That was not traced.
+The suspects are the two undone changes, and the short rounds, which move the waiting into the very line whose length decides on refusals.
+
+### Where the time goes now
 
 This is the first table's steady phase again, for 55 s at dfe535af. It passed its audit, and the host took 0.2%. By then the machine had [become slower](#the-long-runs-missed-on-a-machine-that-had-become-slower), so it shows nodes past their limit, and does not compare the builds.
 
